@@ -1,4 +1,6 @@
-# A faint source that arrives 215 m from a very strong one is not listed (open)
+# A faint source that arrives 215 m from a very strong one is not listed
+
+**Now.** [The scene](scene-fit.md) replaced the modules named below, and the tests that were expected to fail pass.
 
 - **Found by:** an independent tester of the engine's fixes.
 - **Symptom:** 5 cps arrives in the same second as 5,000 cps. `replay` does not list it in 1,000 s, on 2 of 3 seeds. Alone it alarms in 21 s.

@@ -1,4 +1,6 @@
-# A fault or a departing truck near a source's arrival was a second incident (partly fixed)
+# A fault or a departing truck near a source's arrival was a second incident
+
+**Now.** [The scene](scene-fit.md) replaced the modules named below, and the tests that were expected to fail pass.
 
 **Found by** the developer, in a control sweep of [another fix](bug-close-sources-share-incident.md).
 

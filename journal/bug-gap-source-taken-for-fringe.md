@@ -1,4 +1,6 @@
-# A source that arrives in a gap with a neighbor's stronger one does not alarm (open)
+# A source that arrives in a gap with a neighbor's stronger one does not alarm
+
+**Now.** [The scene](scene-fit.md) replaced the modules named below, and the tests that were expected to fail pass.
 
 - **Found by:** an independent tester of the core, in a recorded run under faults. 2287582 has it too.
 - **Symptom:** A region's detectors had no power for 40 s. Meanwhile 35 cps arrived there, and 500 cps 135 m away in the next region. The first alarmed only after

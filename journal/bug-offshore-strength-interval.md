@@ -1,4 +1,6 @@
-# The strength interval of a source beyond the site's edge is too narrow (open)
+# The strength interval of a source beyond the site's edge is too narrow
+
+**Now.** [The scene](scene-fit.md) replaced the modules named below, and the tests that were expected to fail pass.
 
 **Found by** an independent tester of the tools.
 

@@ -1,4 +1,6 @@
-# A source that weakened beside a stronger one ended while it stood (partly fixed)
+# A source that weakened beside a stronger one ended while it stood
+
+**Now.** [The scene](scene-fit.md) replaced the modules named below, and the tests that were expected to fail pass.
 
 **Found by** an independent tester of the engine, with `replay`.
 

@@ -1,4 +1,6 @@
-# A shielded source's scatter makes an `unverified` item (open)
+# A shielded source's scatter makes an `unverified` item
+
+**Now.** [The scene](scene-fit.md) replaced the modules named below, and the tests that were expected to fail pass.
 
 **Found by** the trials of [the fit of a sum of sources](bug-strong-sources-fitted-as-one.md).
 

@@ -1,4 +1,6 @@
-# An unevenly shielded source beside a listed one makes a ghost, or takes its id (open)
+# An unevenly shielded source beside a listed one makes a ghost, or takes its id
+
+**Now.** [The scene](scene-fit.md) replaced the modules named below, and the tests that were expected to fail pass.
 
 **Found by** an independent tester of the engine, with `replay`, on 2 of 126 sites. The developer found the third case while reproducing them.
 

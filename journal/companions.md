@@ -1,5 +1,7 @@
 # Faint sources beside a strong one
 
+[The scene](scene-fit.md) has replaced the tests of this design. Their last commit is fbafdb3.
+
 ## Problem
 
 A strong source lifts every detector within several hundred metres, each by its own amount. Its

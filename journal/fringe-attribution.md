@@ -1,5 +1,7 @@
 # Ghosts and duplicates of a hotspot
 
+[The scene](scene-fit.md) has replaced the tests of this design. Their last commit is fbafdb3.
+
 ## Problem
 
 With late data and a dead leader, 11 of 400 hotspots (seeds 1000000 to 1000399) had a ghost or a

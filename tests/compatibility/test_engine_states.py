@@ -48,12 +48,7 @@ def get_source(decision, incident):
 @each_release
 @each_export
 @pytest.mark.parametrize("scenario", SCENARIOS)
-def test_open_incidents_keep_their_ids_and_an_accepted_one_stays_quiet(
-    request, release, scenario, index
-):
-    if (scenario, index) == ("rain", COMPACT):
-        reason = "After a snapshot in rising rain, a standing source absorbs the rain"
-        request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
+def test_open_incidents_keep_their_ids_and_an_accepted_one_stays_quiet(release, scenario, index):
     monitor, logged = resume_release(release, scenario, index)
     opened, accepted = find_incident(logged, OPEN_M), find_incident(logged, ACCEPTED_M)
     decisions = [logged[-1], *monitor.advance(RECORDED_S + 500)]

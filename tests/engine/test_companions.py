@@ -62,7 +62,10 @@ def test_target_within_the_scatter_is_located_and_never_clear(seed):
     _, decisions = site.replay()
     first = decisions.index(get_standing_decision(decisions, ONSET_S + 30))
     assert all(decision.verdict is not Verdict.CLEAR for decision in decisions[first:])
-    assert any(item.suspect_m and math.dist(item.suspect_m, point) < 40 for item in decisions)
+    early = [item for item in decisions if item.time_s < ONSET_S + 180]
+    points = [item.suspect_m for item in early if item.suspect_m]
+    points += [(i.x_m, i.y_m) for item in early for i in (*item.sources, *item.unverified)]
+    assert min(math.dist(other, point) for other in points) < 40
     last = decisions[-1]
     assert any(
         math.dist((item.x_m, item.y_m), point) < item.radius_m

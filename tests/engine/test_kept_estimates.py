@@ -33,7 +33,6 @@ def test_an_unevenly_shielded_source_stays_one_incident(seed):
     assert len(list_incidents(site.replay()[1])) == 1
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="only the radius holds the error of the range")
 def test_the_strength_interval_of_a_source_beyond_the_site_holds():
     for seed in range(4):
         site = SyntheticSite(200, seed)

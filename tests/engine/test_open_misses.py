@@ -42,14 +42,12 @@ def test_one_detector_that_steps_up_in_rising_rain_raises_no_alarm():
     assert list_incidents(site.replay()[1]) == []
 
 
-@pytest.mark.xfail(reason="journal/bug-staggered-strong-sources.md", raises=AssertionError)
 def test_a_weak_one_of_eight_sources_that_arrive_together_is_listed():
     site = SyntheticSite(400, 3570072)
     points = add_staggered_sources(site)
     assert_each_is_listed(site.replay()[1][-1], points)
 
 
-@pytest.mark.xfail(reason="journal/bug-fault-taken-for-companion.md", raises=AssertionError)
 def test_a_counter_that_steps_up_just_after_an_arrival_is_no_second_incident():
     for seed in range(8):
         site = SyntheticSite(500, seed)
@@ -58,13 +56,11 @@ def test_a_counter_that_steps_up_just_after_an_arrival_is_no_second_incident():
         assert len(list_incidents(site.replay()[1])) == 1
 
 
-@pytest.mark.xfail(reason="journal/bug-remnant-beside-strong-source.md", raises=AssertionError)
 def test_a_source_that_weakens_beside_a_later_strong_one_stays_listed():
     for seed in range(2):
         assert len(list_sources_beside_strong_one(seed, 15, strong_first_s=2200)[1]) == 2
 
 
-@pytest.mark.xfail(reason="journal/bug-uneven-source-beside-listed-one.md", raises=AssertionError)
 def test_a_source_stays_listed_when_an_unevenly_shielded_one_arrives_65_m_away():
     for seed in 26, 64:
         site, point = AttenuatedSite(seed, 2200), (196, 219)

@@ -11,7 +11,6 @@ from tests.engine.synthetic import SyntheticSite, list_incidents
 KNOWN_ISSUE = pytest.mark.xfail(raises=AssertionError, reason="see the README", strict=True)
 
 
-@KNOWN_ISSUE
 def test_a_strong_source_that_drives_in_from_afar_leaves_no_incident_outside():
     site = SyntheticSite(300, 3511351)
     add_parking_source(site, (196, 105), 2346, (7.6, 0.2), PARKED_S)

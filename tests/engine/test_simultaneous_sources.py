@@ -210,9 +210,6 @@ def list_items_beside_shielded_source(seed, transmission):
     return [item for decision in site.replay()[1] for item in decision.unverified]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-shielded-source-makes-item.md"
-)
 def test_the_scatter_of_a_shielded_source_makes_no_item():
     seeds = 2, 4, 7, 8
     if any(list_items_beside_shielded_source(seed, transmission=1.0) for seed in seeds):

@@ -5,12 +5,8 @@ import pytest
 
 from tests.replay.test_logged_strengths import compute_responses, create_site, replay_counts
 
-OPEN_BUG = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-faint-source-far-from-strong-one.md"
-)
 
-
-@pytest.mark.parametrize("strong_cps", [0, pytest.param(5000, marks=OPEN_BUG)])
+@pytest.mark.parametrize("strong_cps", [0, 5000])
 def test_a_faint_source_far_from_a_strong_one_is_listed(tmp_path, strong_cps):
     generator = np.random.default_rng(1)
     positions_m, levels_cps = create_site(generator)

@@ -14,7 +14,6 @@ POINT = (318.8, 313.5)
 
 
 @pytest.mark.timeout(1200)
-@pytest.mark.xfail(raises=AssertionError, reason="journal/bug-gap-source-taken-for-fringe.md")
 def test_a_source_that_arrives_in_a_gap_beside_a_stronger_one_alarms(tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
     site = SyntheticSite(210, 1, build_layout(20, 39.0, 8462))

@@ -15,9 +15,6 @@ from tests.engine.synthetic import get_standing_decision, list_incidents
 from tests.planning.sites import build_site
 
 CALIBRATION_S, SIZE_M = 1200, 8 * 38.7
-UNEVEN_SOURCE = pytest.mark.xfail(
-    raises=AssertionError, reason="journal/bug-uneven-source-beside-listed-one.md"
-)
 
 
 class RandomSite:
@@ -96,7 +93,6 @@ def build_site_with_sources(seed):
     return site
 
 
-@UNEVEN_SOURCE
 def test_two_listed_sources_do_not_merge_when_one_doubles_in_rain():
     """175 cps double at 2,020 s. 163 cps stand 82 m away until 2,059 s."""
     decisions = build_site_with_sources(8023).score_counts(2050)
@@ -109,7 +105,6 @@ def test_two_listed_sources_do_not_merge_when_one_doubles_in_rain():
     assert after == before
 
 
-@UNEVEN_SOURCE
 def test_an_unevenly_shielded_source_beside_a_listed_one_is_listed_once():
     """182 cps arrive at 1,980 s, 66 m from 29 cps. The visitor has left at 1,855 s."""
     sources = build_site_with_sources(8049).score_counts(2400)[-1].sources

@@ -70,6 +70,7 @@ class Geometry:
         self.bounds_m = layout.bounds_m
         self.spacing_m = layout.spacing_m
         self.reference_m = float(config.reference_distance_m)
+        self.saturation_cps = config.saturation_cps
         self.attenuation_per_m = 1 / config.attenuation_length_m
         self.positions = np.array([(s.x_m, s.y_m, s.height_m, s.efficiency) for s in specs], float)
         self.efficiency = self.positions[:, 3].copy()

@@ -9,11 +9,9 @@ from gammamesh.engine.acceptances import (
 )
 from gammamesh.engine.alarm_test import AlarmTest
 from gammamesh.engine.arrays import NEVER_S, Point
-from gammamesh.engine.attribution import AttributionTest
 from gammamesh.engine.background import CALIBRATION_S, learn_bins
 from gammamesh.engine.calibration_removal import RemovalReviewer
 from gammamesh.engine.classifier import Classifier
-from gammamesh.engine.companions import CompanionTest
 from gammamesh.engine.fit import get_typical_strength
 from gammamesh.engine.history import FINE_PAGE_COUNT, Fit, History
 from gammamesh.engine.identity import IncidentRegistry
@@ -29,10 +27,9 @@ from gammamesh.engine.publisher import Publisher
 from gammamesh.engine.quarantine import Quarantines
 from gammamesh.engine.readings import PAGE_S
 from gammamesh.engine.residual_rises import ResidualRiseTest
-from gammamesh.engine.retests import Retests
 from gammamesh.engine.reviewer import Reviewer
 from gammamesh.engine.rivals import RivalChanges
-from gammamesh.engine.scene.priors import build_priors
+from gammamesh.engine.scene.reconciler import Reconciler
 from gammamesh.engine.screen import Screen
 from gammamesh.engine.sizes import infer_sizes
 from gammamesh.engine.source_changes import ChangeTest
@@ -50,8 +47,6 @@ from gammamesh.model.config.detection import DetectionConfig
 from gammamesh.model.decision import Cause, EndReason
 from gammamesh.model.site import RegionLayout
 
-MAX_RETRACTION_COUNT = 4
-"""[spec] Bounds the time that one review spends on tracks that other sources explain."""
 MIN_SLOT_EXPOSURE_S = 56
 """[tuned] A detector that the calibration lacks learns its level from this many readings."""
 WATCHED_SHARE = 0.2
@@ -84,10 +79,7 @@ class SecondReview:
         self._tracker = tracker
         registry = IncidentRegistry(geometry, own, tracker)
         self.incidents = incidents = Incidents(layout, geometry, own, tracker, registry)
-        is_size_declared = geometry.efficiency == [spec.efficiency for spec in layout.detectors]
-        companions = CompanionTest(geometry, history, typical_cps, is_size_declared)
-        attribution = AttributionTest(geometry, history, companions)
-        self._retests = Retests(locator, tracker, registry, attribution)
+        scene = Reconciler(tables, history, tracker, registry, quarantines)
         alarm_test = AlarmTest(geometry, thresholds, history, screen, classifier)
         rivals = RivalChanges(geometry, own, history, quarantines, alarm_test)
         self._provisional = ProvisionalChanges(geometry, history, quarantines)
@@ -99,15 +91,13 @@ class SecondReview:
             screen,
             classifier,
             tracker,
-            MoverTracker(
-                geometry, history, tracker, meter, motion, build_priors(thresholds, typical_cps)
-            ),
+            MoverTracker(geometry, history, tracker, meter, motion, tables.priors),
             incidents,
             alarm_test,
             rivals,
             change_test,
             motion,
-            companions,
+            scene,
         )
         self._late_review = LateReview(history, self._reviewer, geometry.own)
         long_term = LongTermBaseline(geometry, own, history)
@@ -185,11 +175,6 @@ class SecondReview:
             fit = self._reviewer.review(coarse, is_fine=False)
         if self._long_term_reviewer.review(fit):
             fit = history.fit(end_s, is_fine=True)
-        for _ in range(MAX_RETRACTION_COUNT):
-            if not self._retests.remove_explained_track(fit):
-                break
-            self.incidents.update()
-            fit = self._reviewer.review(history.fit(end_s, is_fine=True), is_fine=True)
         adopt_acceptances(state, self.geometry, self.incidents.neighbors.list_watched_keys())
         restore_estimates(state, self.geometry, self._tracker.assume_estimate)
         self.suspicions.update(self._reviewer.suspect, fit)

@@ -25,7 +25,7 @@ SEPARATION_SPACINGS = 1.8
 """[physics] Sources that are closer together have no quiet detector between them."""
 
 MAX_STRENGTH_RATIO = 40.0
-"""[physics] Of the typical strength. A stronger source's fringe is for `companions` to test."""
+"""[physics] Of the typical strength. A stronger source's fringe is for the scene to fit."""
 
 MISFIT_SIGMAS = 3.0
 """[spec] Of the mean squared z that the sources leave. More is the scatter of a wider change."""

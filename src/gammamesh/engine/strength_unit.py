@@ -4,6 +4,7 @@ import math
 
 from msgspec.structs import replace
 
+from gammamesh.engine.scene.state import SceneState
 from gammamesh.engine.state import EngineState
 from gammamesh.model.config.detection import DetectionConfig
 from gammamesh.model.decision import Acceptance
@@ -20,7 +21,8 @@ def convert_strengths(state: EngineState, config: DetectionConfig) -> None:
     state.limits *= factor
     for cell in state.open_cells:
         cell.limit_cps *= factor
-    for excess in state.site_memory.long_term_excesses:
+    state.scene = SceneState(items=state.scene.items)
+    for excess in (*state.site_memory.long_term_excesses, *state.scene.items):
         excess.strength_cps *= factor
     for key, item in state.acceptances.items():
         state.acceptances[key] = convert_acceptance(item, old_m, config)

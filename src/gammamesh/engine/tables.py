@@ -5,8 +5,10 @@ from dataclasses import dataclass
 
 from gammamesh.engine.coverage import CellTable
 from gammamesh.engine.field import FieldModel
-from gammamesh.engine.fit import Locator
+from gammamesh.engine.fit import Locator, get_typical_strength
 from gammamesh.engine.geometry import Geometry
+from gammamesh.engine.scene.priors import Priors, build_priors
+from gammamesh.engine.scene.proposals import Proposer
 from gammamesh.engine.screen import ScreenCells, build_screen_cells
 from gammamesh.engine.thresholds import Thresholds, compute_thresholds
 from gammamesh.model.config.detection import DetectionConfig
@@ -21,6 +23,8 @@ class Tables:
     cells: CellTable
     screen_cells: ScreenCells
     locator: Locator
+    priors: Priors
+    proposer: Proposer
 
 
 _in_use = weakref.WeakValueDictionary[tuple[RegionLayout, DetectionConfig], Tables]()
@@ -37,5 +41,7 @@ def get_tables(layout: RegionLayout, config: DetectionConfig) -> Tables:
             CellTable(geometry, config, thresholds),
             build_screen_cells(geometry, is_dense=config.dense_scan),
             Locator(geometry, config),
+            build_priors(thresholds, get_typical_strength(geometry, config)),
+            Proposer(geometry),
         )
     return tables

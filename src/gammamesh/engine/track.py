@@ -31,7 +31,7 @@ class Track(Struct, eq=False, kw_only=True):
     `steps_cps` [slots] is the excess beside its path that no accepted change explains yet.
     `first_course` is the path on which it, or another part of its passage, was found.
     `is_doubtful`: it may be the fringe of a larger source whose own readings are late.
-    `is_companion`: it was tested against the scatter of a strong source that arrived with it.
+    `is_companion`: the scene has found it to be a source of its own, beside all others.
     `is_external`: it was taken from a neighbor's report or the log, not found in these counts.
     `offsets_cps` [slots] is how far its detectors were from their long-term rates as it arrived.
     The long-term comparison located it in the counts from `compared_s` on, after any earlier drop.

@@ -9,6 +9,7 @@ from gammamesh.engine.geometry import Geometry
 from gammamesh.engine.history import History
 from gammamesh.engine.source_prior import (
     MAX_LOG_SD,
+    PRIOR_SCATTER_SD,
     compute_prior,
 )
 from gammamesh.engine.state import EngineState
@@ -23,7 +24,10 @@ def assume_estimate(geometry: Geometry, point: Point, strength_cps: float) -> Es
 
 
 class TrackChanges:
-    """`fading` holds the tracks whose standing change may have ended."""
+    """`fading` holds the tracks whose standing change may have ended.
+
+    `joint_signals` holds the excess [slots] that the scene's newest review gave each change.
+    """
 
     def __init__(
         self, geometry: Geometry, state: EngineState, history: History, locator: Locator
@@ -33,6 +37,7 @@ class TrackChanges:
         self._history = history
         self._locator = locator
         self.fading: set[Track] = set()
+        self.joint_signals: dict[Change, Floats] = {}
 
     def end_change(self, track: Track, span: Span) -> Span:
         """End the standing excess of `track`, if any. Return the part of `span` in which it did."""
@@ -79,3 +84,14 @@ class TrackChanges:
             track.estimate.point,
             np.maximum(change.variance / 2, variance),
         )
+        self.apply_joint_signal(track, change)
+
+    def apply_joint_signal(self, track: Track, change: Change) -> None:
+        """Make what the scene has fitted for `change`, if anything, the mean of its prior.
+
+        Far from a source, the inverse-square law errs by the same factor at many detectors. The
+        background model's errors are independent, so it would take that for rain or a weakening.
+        """
+        if (signal := self.joint_signals.get(change)) is not None:
+            change.variance = np.maximum(change.variance, (PRIOR_SCATTER_SD * signal) ** 2)
+            change.excess = track.signal = signal

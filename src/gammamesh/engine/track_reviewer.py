@@ -5,13 +5,13 @@ import math
 from gammamesh.engine import baselines
 from gammamesh.engine.absence import CHANGE_ODDS
 from gammamesh.engine.arrays import Point
-from gammamesh.engine.companions import CompanionTest
 from gammamesh.engine.history import Fit
 from gammamesh.engine.incidents import REVISION_S, Incidents
 from gammamesh.engine.mover_tracker import MoverTracker
 from gammamesh.engine.parameters import PARAMETERS
 from gammamesh.engine.readings import PAGE_S, ReadingStore
 from gammamesh.engine.rivals import RivalChanges
+from gammamesh.engine.scene.reconciler import Reconciler
 from gammamesh.engine.source_changes import (
     POSSIBLE_ODDS,
     UNDECIDED,
@@ -48,17 +48,16 @@ class TrackReviewer:
         incidents: Incidents,
         rivals: RivalChanges,
         change_test: ChangeTest,
-        companions: CompanionTest,
+        scene: Reconciler,
         store: ReadingStore,
     ) -> None:
-        self._store = store
+        self._scene, self._store = scene, store
         self._state = state
         self._tracker = tracker
         self._movers = movers
         self._incidents = incidents
         self._rivals = rivals
         self._change_test = change_test
-        self._companions = companions
         self._refined_s: dict[Track, int] = {}
         self.delay_s = math.inf
         self.unsettled_point: Point | None = None
@@ -77,7 +76,7 @@ class TrackReviewer:
             )
         ]
         standing.sort(key=lambda track: -track.signal.max())
-        if self._separate_sources(fit) or any(self._review_track(t, fit) for t in standing):
+        if any(self._review_track(t, fit) for t in standing):
             return True
         return fit.end_s % PAGE_S == 0 and any(self._resume(t, fit) for t in self._state.tracks)
 
@@ -97,6 +96,7 @@ class TrackReviewer:
         refined_s = max(track.last_s, self._refined_s.get(track, 0))
         is_due = fit.end_s - refined_s > min(1 + age_s * REFINE_SHARE, WINDOW_S)
         is_due |= refined_s < track.found_s + REVISION_S < fit.end_s
+        is_due |= tracker.has_newer_estimate(track)
         is_due &= not (incidents.is_frozen(track) or tracker.is_fading(track))
         is_withdrawn = incidents.is_withdrawn(track)
         # Late readings and the rain field revise the background while the onset is in the history.
@@ -105,7 +105,6 @@ class TrackReviewer:
             tracker.refine(track, fit, is_confirmation=is_withdrawn)
             known = {item: self._refined_s.get(item, 0) for item in self._state.tracks}
             self._refined_s = known | {track: fit.end_s - 1}
-        track.is_doubtful |= self._companions.may_be_fringe(track, fit)
 
     def is_foreign(self, track: Track) -> bool:
         return self._incidents.has_incident(track) and self._incidents.is_remote(track)
@@ -113,22 +112,6 @@ class TrackReviewer:
     def _is_deferred(self, track: Track) -> bool:
         """Another source in the untested late pages would pass for a change of a past one."""
         return self._store.has_deferred_tests and is_past(track)
-
-    def _separate_sources(self, fit: Fit) -> bool:
-        """Track each of several sources that arrived together. Return whether one is new."""
-        if (separation := self._companions.separate_sources(fit)) is None:
-            return False
-        self._rivals.withdraw_overloads(separation.is_linear)
-        self._tracker.apply_separation(separation, fit)
-        for track in separation.risen:
-            if self.is_foreign(track):
-                self._tracker.remeasure(track, separation.start)
-            elif self._tracker.change(track, separation.start, track.estimate.point, fit):
-                track.risen_s = max(track.risen_s, separation.start[1] - 1)
-        for track in separation.misplaced:
-            if not self._incidents.has_incident(track):
-                self._tracker.discard(track)
-        return True
 
     def _resume(self, track: Track, fit: Fit) -> bool:
         """Return whether later counts refute the end of an own source, and track it again if so."""
@@ -139,7 +122,7 @@ class TrackReviewer:
             return False
         if is_present := self._change_test.is_present(track, change, fit):
             self._tracker.resume(track)
-        return is_present or self._tracker.add_remnant(track, fit)
+        return is_present
 
     def _review_track(self, track: Track, fit: Fit) -> bool:
         """Apply what has happened to a standing source. Return whether the model has changed."""
@@ -177,6 +160,11 @@ class TrackReviewer:
         elif result.course is not None:
             self._movers.move(track, result.span, result.course, fit)
         elif outcome is Outcome.ENDED:
+            change_id = track.change_id
+            if not is_withdrawn and self._change_test.exceeds_open_ground(track, result.span, fit):
+                return False
+            if not is_withdrawn and self._scene.refute_end(track, result.span, fit):
+                return track.change_id != change_id
             tracker.end(track, result.span, fit)
             if result.odds < CHANGE_ODDS and not is_unconfirmed and not is_foreign:
                 self.unsettled_point = track.estimate.point

@@ -117,7 +117,8 @@ def describe_cells(
             for span in (change.start, change.end)
         )
         if is_near or change.end is None:
-            variances = change.variance * (1 if is_near else STANDING_VARIANCE_RATIO)
+            variances = change.variance + (change.kind is ChangeKind.SOURCE) * change.excess**2
+            variances = variances * (1 if is_near else STANDING_VARIANCE_RATIO)
             cause = name_change(state, change, table.target_cps, is_wet=is_wet)
             causes.append((cause, key if change.end is None else NO_CHANGE))
             losses.append(variances / (variances + HIDING_VARIANCE_RATIO * table.target_cps**2))

@@ -37,8 +37,7 @@ from gammamesh.model.status import DetectorFault
 MARGIN_NATS = PARAMETERS.exclusion_nats
 """[tuned] That of a remembered obstruction. Under 2% of departures alarm (journal/yards.md)."""
 
-OPEN_GROUND_NATS = -4.0
-"""[tuned] The highest margin that costs faint sources nothing (journal/yards.md)."""
+OPEN_GROUND_NATS = PARAMETERS.open_ground_nats
 
 MIN_DWELL_S, MAX_DWELL_S = 6 * 3600, 4 * 86_400
 """[physics] How long a stack stays: a shift in a transit yard, and days in a terminal."""

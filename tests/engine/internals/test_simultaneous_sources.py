@@ -3,14 +3,10 @@
 import numpy as np
 import pytest
 
-from gammamesh.engine import Geometry
-from gammamesh.engine.fit import Estimate, Measurement
-from gammamesh.engine.fringe import fit_fringe
 from gammamesh.engine.groups import select_group
 from gammamesh.model.reading import NO_READING
-from tests.engine.builders.companions import compute_excess
 from tests.engine.builders.simultaneous_sources import ONSET_S, assert_each_is_listed, draw_points
-from tests.engine.synthetic import CONFIG, SyntheticSite, get_standing_decision
+from tests.engine.synthetic import SyntheticSite, get_standing_decision
 
 
 @pytest.mark.parametrize("seed", range(6))
@@ -48,21 +44,10 @@ def test_a_group_is_connected_and_contains_its_first_detector():
     assert sorted(members) == near
 
 
-def test_one_of_five_sources_is_not_fitted_as_a_lobe_of_the_fringe():
-    site, ones = SyntheticSite(0, 10), np.ones(100)
-    geometry, points = Geometry(site.layout, CONFIG), draw_points(site, 5, 85)
-    excesses = np.array([compute_excess(site, point, 100, 0.1) for point in points])
-    variances = 0.5 + (excesses[1:4] ** 2).sum(axis=0)
-    steps = Measurement(excesses.sum(axis=0), variances, 60 * ones, 30 * ones)
-    cause = Estimate(tuple(points[0]), 5.0, 100.0, 0.1, 100.0, geometry.attenuation_per_m)
-    slots = excesses[4].argsort()[-20:]
-    assert fit_fringe(geometry, steps, cause).compute_log_ratios(slots, excesses[4, slots]) > 60
-
-
 def test_the_item_of_a_likely_second_source_ends_with_the_first():
     site = SyntheticSite(600, 2)
     site.add_source((156, 195), 35.0, ONSET_S, ONSET_S + 300)
     site.add_source((234, 195), 4.0, ONSET_S, ONSET_S + 300)
     monitor, decisions = site.replay()
     assert get_standing_decision(decisions, ONSET_S + 300).unverified
-    assert not monitor._state.site_memory.long_term_excesses
+    assert not monitor._state.scene.items

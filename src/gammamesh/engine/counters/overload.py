@@ -59,19 +59,9 @@ def may_be_overloaded(counts: Counts, slots: Indexes) -> bool:
     return bool(_is_misdispersed(ratios.reshape(-1, 1), is_pair.reshape(-1, 1))[0])
 
 
-def find_linear_counters(before: Counts, after: Counts) -> Flags:
-    """Return the slots whose raw counts [seconds, slots] `after` a step neither wrap nor clip.
-
-    None is returned if several were Poisson `before` it and no longer are: the ring around them
-    would pass for separate peaks. The first half of `after` may hold further arrivals.
-    """
-    after = after[-max(len(after) // 2, MIN_LINEAR_S + 1) :]
-    differences = [_measure_differences(counts) for counts in (before, after)]
-    was_read, is_read = (is_pair.sum(axis=0) >= MIN_LINEAR_S for _, is_pair in differences)
-    was_poisson, is_poisson = (~_is_misdispersed(*item) for item in differences)
-    misread_count = np.count_nonzero(was_read & was_poisson & ~is_poisson)
-    is_linear: Flags = is_read & is_poisson & (misread_count <= MAX_MISREAD_COUNT)
-    return is_linear
+def find_misreading_counters(counts: Counts) -> Flags:
+    """Return the slots whose raw `counts` [seconds, slots] are not Poisson, as if they wrapped."""
+    return _is_misdispersed(*_measure_differences(counts))
 
 
 def _measure_differences(counts: Counts) -> tuple[Floats, Flags]:

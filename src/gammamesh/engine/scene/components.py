@@ -1,15 +1,15 @@
-"""The terms of a scene that stand still: a spatial signature times a time profile."""
+"""A component of a scene: a spatial signature times a time profile."""
 
 import itertools
 import math
 from collections.abc import Sequence
-from typing import Self
+from typing import NamedTuple, Self
 
 import numpy as np
 from msgspec import Struct
 from msgspec.structs import replace
 
-from gammamesh.engine.arrays import Floats, Point, Span
+from gammamesh.engine.arrays import Floats, Indexes, Point, Span
 from gammamesh.engine.parameters import PARAMETERS
 from gammamesh.engine.scene.detectors import Detectors
 from gammamesh.engine.scene.priors import ABSENT, Kind, evaluate_scale_prior
@@ -21,9 +21,8 @@ from gammamesh.engine.scene.signatures import (
     compute_patch_signature,
     compute_source_signature,
 )
-from gammamesh.engine.scene.terms import Linearization, Posterior, SlotTerm, Term
 from gammamesh.engine.scene.time_axis import TimeAxis
-from gammamesh.engine.scene.timing_priors import compute_timing_priors
+from gammamesh.engine.scene.timing_priors import NEAR_S, compute_timing_priors
 from gammamesh.engine.scene.window import DRY_RISE, Window
 
 BEAM_SD, BEAM_WEIGHT, MAX_BEAM_SD = 0.04, 3.0, 0.8
@@ -36,24 +35,75 @@ UNEVEN_BEAM_SD, UNEVEN_SCATTER_SD = 0.1, 0.14
 DEAD_TIME_S, MAX_DEAD_SHARE = 1.5e-5, 0.5
 """[physics] The uncertainty of a counter's dead time, and the most of a rate that it is worth."""
 
-POSITION_STEP_SPACINGS = 0.4
-"""[tuned] The longest move of a position in one Gauss-Newton step."""
+POSITION_STEP_SHARE = 0.4
+"""[tuned] Of a spacing, or of the distance to the detectors: the longest move in one step."""
 
-PATCH_LIMITS = np.array([math.inf, math.inf, 0.8, 4.0, 4.0])
+PATCH_LIMITS = np.array(
+    [[-math.inf, -math.inf, -0.8, -4.0, -4.0, -0.2], [math.inf, math.inf, 0.8, 4.0, 4.0, 3.0]]
+)
 MAX_DEPTH = 0.6
 """[physics] Bounds of a patch's shape and of a shadow's level, which a normal prior cannot hold."""
 
+MASKED_STEP_SHARE, MASKED_FAULT_NATS = 0.1, 5.0
+"""[tuned] A source that adds this share of a fault's step at its slot adds this to its cost."""
+
 JUMP_SD = 0.25
 """[tuned] How much the newest level may differ, relative to its jump, at another time."""
+
+
+class Anchor(NamedTuple):
+    """A normal prior of a source's position and last log level, from other readings."""
+
+    point: Point
+    sd_m: float
+    log_level: float
+    log_sd: float
+
+
+class Linearization(NamedTuple):
+    """A component at its present parameters: its shape, unless it has members, and its log levels.
+
+    Its steps are `profiles[0]` x `rates_cps`, times a factor N(1, `scatter_variances`) for each
+    slot. Their derivative by parameter p is `profiles[rows[p]]` x `columns[p]`. `nats` is the log
+    prior density, plus log(2 pi) / 2 for each parameter, with its `gradient` and `precisions`.
+    """
+
+    nats: float
+    rates_cps: Floats
+    scatter_variances: Floats
+    profiles: Floats
+    rows: Indexes
+    columns: Floats
+    precisions: Floats
+    gradient: Floats
+
+
+class Posterior(NamedTuple):
+    """What a fit of `scene` says of one component.
+
+    `step` is the Gauss-Newton step of its parameters, and `whitener.T @ whitener` their covariance.
+    `information` and `scores` are those of further steps, after that step.
+    """
+
+    window: Window
+    scene: "Sequence[Component]"
+    linearization: Linearization
+    information: Floats
+    scores: Floats
+    step: Floats
+    whitener: Floats
 
 
 class Component(Struct, frozen=True, eq=False, kw_only=True, omit_defaults=True):
     """`log_levels[j]` holds before `changes[j]`, and the last one after all changes.
 
     `shape` is that of `signatures`. A fault or a group has only a position, and multiplies the
-    backgrounds of its `members` by 1 + `sign` level. Each detector scatters about the signature by
-    `scatter_sd`. `key` identifies a source that has a track, and is 0 otherwise. The search
-    compares the component with its rivals again from `due_s` on.
+    backgrounds of its `members` by 1 + `sign` level. A beam has `members` too, and its position is
+    followed by its source's. Each detector scatters about the signature by `scatter_sd`.
+    A source that a neighbor reports has an `anchor`.
+    `key` identifies a source that has a track, and is 0 otherwise. The search compares the
+    component with its rivals again from `due_s` on. The last comparison found the best scene in
+    which its presence differs to be `margin_nats` worse.
     """
 
     kind: Kind
@@ -64,16 +114,27 @@ class Component(Struct, frozen=True, eq=False, kw_only=True, omit_defaults=True)
     beam_sd: float = BEAM_SD
     members: tuple[int, ...] = ()
     sign: float = 1.0
+    anchor: Anchor | None = None
     key: int = 0
     due_s: int = 0
+    margin_nats: float = 0.0
 
     @property
     def point(self) -> Point:
         return self.shape.item(0), self.shape.item(1)
 
     @property
+    def changed_s(self) -> int:
+        return self.changes[-1][0]
+
+    @property
     def is_active_source(self) -> bool:
         return self.kind is Kind.SOURCE and self.log_levels.item(-1) > ABSENT
+
+    @property
+    def has_arrived(self) -> bool:
+        """Whether it was absent at first. Otherwise the counts measure only its changes."""
+        return self.log_levels.item(0) == ABSENT
 
     @property
     def is_uneven(self) -> bool:
@@ -86,7 +147,10 @@ class Component(Struct, frozen=True, eq=False, kw_only=True, omit_defaults=True)
         if self.kind in RADII_SPACINGS:
             return compute_patch_signature(detectors, self.kind, self.shape)
         rates_cps, members = np.zeros(len(detectors.levels_cps)), list(self.members)
-        rates_cps[members] = self.sign * detectors.levels_cps[members]
+        levels_cps = detectors.levels_cps
+        if self.kind is Kind.BEAM:
+            levels_cps = detectors.geometry.compute_responses(self.shape[None, 2:])[0]
+        rates_cps[members] = self.sign * levels_cps[members]
         return Signature(rates_cps, np.empty((0, len(rates_cps))), np.empty(0))
 
     def clip_parameters(self) -> Self:
@@ -98,20 +162,17 @@ class Component(Struct, frozen=True, eq=False, kw_only=True, omit_defaults=True)
         max_level = MAX_DEPTH if self.kind is Kind.SHADOW else max_rise
         return replace(
             self,
-            shape=self.shape.clip(-PATCH_LIMITS, PATCH_LIMITS),
+            shape=self.shape.clip(*PATCH_LIMITS[:, : len(self.shape)]),
             log_levels=self.log_levels.clip(None, math.log(max_level)),
         )
 
     def predict_excess(self, detectors: Detectors, axis: TimeAxis) -> Floats:
+        """Return the cps [bins, slots] that it adds, apart from any rain."""
         levels = np.exp(self.log_levels) * (self.kind is not Kind.RAIN)
         profile = (levels @ axis.get_profiles(self.changes)).cumsum()
         return np.outer(profile, self.compute_signature(detectors).rates_cps)
 
     def linearize(self, window: Window) -> Linearization:
-        """The parameters are the shape, unless it has `members`, and then the finite log levels.
-
-        `columns[-1]` is therefore the signature.
-        """
         detectors, prior = window.detectors, window.priors[self.kind]
         rates_cps, slopes, sds = self.compute_signature(detectors)
         levels, indicators = np.exp(self.log_levels), window.axis.get_profiles(self.changes)
@@ -126,7 +187,7 @@ class Component(Struct, frozen=True, eq=False, kw_only=True, omit_defaults=True)
             nats -= math.log(np.count_nonzero(detectors.is_used))
         else:
             # The position's prior is flat. This precision only bounds its Laplace integral.
-            flat = (2 * POSITION_STEP_SPACINGS * detectors.spacing_m) ** -2
+            flat = (2 * self._get_max_move_m(detectors)) ** -2
             precisions = np.concatenate([[flat, flat], sds**-2, precisions])
             gradients = np.concatenate([[0, 0], -self.shape[2:] / sds**2, gradients])
             nats -= np.sum(np.log(sds) + 0.5 * (self.shape[2:] / sds) ** 2)
@@ -134,26 +195,44 @@ class Component(Struct, frozen=True, eq=False, kw_only=True, omit_defaults=True)
             nats += detectors.evaluate_position(
                 self.shape[:2] if is_source else detectors.bounds_m[0]
             )
+        if (anchor := self.anchor) and self.is_active_source:
+            errors = np.append(
+                self.shape[:2] - anchor.point, self.log_levels[-1] - anchor.log_level
+            )
+            weights = np.array([anchor.sd_m, anchor.sd_m, anchor.log_sd]) ** -2
+            precisions[[0, 1, -1]] += weights
+            gradients[[0, 1, -1]] -= weights * errors
+            nats -= weights @ errors**2 / 2
         return Linearization(
             float(nats),
-            [SlotTerm(np.outer(profile, rates_cps), 1.0, self.scatter_sd**2 + dead_shares**2)],
+            rates_cps,
+            self.scatter_sd**2 + dead_shares**2,
             np.vstack([profile, levels[present, None] * indicators[present]]),
             np.append(np.zeros(len(slopes), np.int64), np.arange(1, len(present) + 1)),
             np.vstack([slopes * rates_cps, *[rates_cps] * len(present)]),
-            np.diag(precisions),
+            precisions,
             gradients,
         )
 
+    def _get_max_move_m(self, detectors: Detectors) -> float:
+        """Far from the detectors, a signature is linear in the position over a longer distance."""
+        outside_m = detectors.measure_outside_m(self.shape[:2])
+        return POSITION_STEP_SHARE * max(detectors.spacing_m, outside_m)
+
     def retime(self, posterior: Posterior) -> tuple[float, Self]:
-        """One change moves in each fit, which keeps the changes in order."""
+        """Return the log prior of the changes' times, marginalized, and the likeliest times.
+
+        Those are `self` if they are the present ones. Only one change moves, which keeps them in
+        order.
+        """
         spans_s, ramps, _, _ = posterior.window.axis.timings
-        rates_cps = posterior.linearization.columns[-1]
+        rates_cps = posterior.linearization.rates_cps
         information = posterior.information @ rates_cps**2
         scores = ramps @ (posterior.scores @ rates_cps)
         precisions = (ramps @ information * ramps).sum(axis=1)
         changes, nats = list(self.changes), 0.0
         for index, jump in enumerate(np.diff(np.exp(self.log_levels)).tolist()):
-            present = int(np.abs(spans_s - changes[index]).sum(axis=1).argmin())
+            present = posterior.window.axis.find_timing(changes[index])
             totals = scores + jump * (ramps @ (information @ ramps[present]))
             gains = jump * totals - jump**2 * precisions / 2
             if index == len(changes) - 1 and (index == 0 or self.log_levels[-1] > ABSENT):
@@ -164,35 +243,62 @@ class Component(Struct, frozen=True, eq=False, kw_only=True, omit_defaults=True)
             if priors[present] == ABSENT or not math.isfinite(gains[best]):
                 return ABSENT, self
             nats += priors[present] + math.log(np.exp(gains - gains[best]).sum())
-            if tuple(changes) == self.changes:
+            # A time within a bin is from finer counts, and that bin has a variance to match.
+            is_open = changes[index][0] in posterior.window.axis.edges_s
+            if is_open and tuple(changes) == self.changes:
                 changes[index] = spans_s.item(best, 0), spans_s.item(best, 1)
         is_same = tuple(changes) == self.changes
         return nats, self if is_same else replace(self, changes=tuple(changes))
 
-    def compute_timing_priors(self, window: Window, index: int, scene: Sequence[Term]) -> Floats:
+    def compute_timing_priors(
+        self, window: Window, index: int, scene: "Sequence[Component]"
+    ) -> Floats:
         """Return the log prior of each of the window's timings for the change `index`.
 
         The changes of a source's anchors make its arrival likelier. Those are the stronger
         sources. Any other kind has all sources and the earlier rivals as anchors, or else a fault
         would gain by being classified as a source.
         """
-        is_arrival = index == 0 and self.log_levels[0] == ABSENT
-        others = [term for term in scene if isinstance(term, Component)] if is_arrival else []
+        is_arrival = index == 0 and self.has_arrived
+        others = scene if is_arrival else []
         anchors = [other for other in others if other.kind is Kind.SOURCE]
         if self.kind is Kind.SOURCE:
             anchors = [c for c in anchors if c.log_levels.max() > self.log_levels.max()]
         else:
             anchors += itertools.takewhile(lambda other: other is not self, others)
         anchors_s = [start_s for other in anchors for start_s, _ in other.changes]
-        return compute_timing_priors(
+        priors = compute_timing_priors(
             window, self.kind, self.changes, index, anchors_s if is_arrival else None
         )
+        if self.kind is Kind.FAULT and is_arrival and self.sign > 0:
+            priors -= self._compute_fringe_costs(window, others)
+        if self.kind is Kind.SHADOW and index == 0 and not is_arrival:
+            priors += window.detectors.get_yard_nats(self.point)
+        return priors
+
+    def _compute_fringe_costs(self, window: Window, scene: "Sequence[Component]") -> Floats:
+        """Return the further cost of this fault at each timing, for the sources that mask it.
+
+        A fault is favored so that a source needs its neighbors' corroboration. In another source's
+        scatter they can give none, and a fault at that one's arrival is the rarer coincidence.
+        """
+        slots, starts_s = np.array(self.members[:1]), window.axis.timings.spans_s[:, 0]
+        step_cps = math.exp(self.log_levels[1]) * window.detectors.levels_cps.item(slots.item())
+        is_masked = np.zeros(len(starts_s), bool)
+        for source in filter(lambda other: other.is_active_source, scene):
+            response = window.detectors.geometry.compute_responses(source.shape[None, :2], slots)
+            if math.exp(source.log_levels[-1]) * response.item() > MASKED_STEP_SHARE * step_cps:
+                is_masked |= np.abs(starts_s - source.changed_s) <= 2 * NEAR_S
+        return MASKED_FAULT_NATS * is_masked
 
     def apply_step(self, posterior: Posterior, damping: float) -> Self:
-        """The scales follow MacKay (Bayesian interpolation, Neural Computation 4, 1992)."""
+        """Return the component after `damping` times `posterior.step`, with new scales.
+
+        Those follow MacKay (Bayesian interpolation, Neural Computation 4, 1992).
+        """
         window, linearization, step = posterior.window, posterior.linearization, posterior.step
         count = 0 if self.members else len(self.shape)
-        max_move_m = POSITION_STEP_SPACINGS * window.detectors.spacing_m
+        max_move_m = self._get_max_move_m(window.detectors)
         move = math.hypot(*step[:2]) / max_move_m if count else 0.0
         step = step * damping / max(1, np.abs(step[min(count, 2) :]).max(), move)
         shape, log_levels = self.shape.copy(), self.log_levels.copy()
@@ -200,7 +306,7 @@ class Component(Struct, frozen=True, eq=False, kw_only=True, omit_defaults=True)
         log_levels[np.isfinite(log_levels)] += step[count:]
 
         profile = linearization.profiles[0]
-        squares = (self.scatter_sd * linearization.columns[-1]) ** 2
+        squares = (self.scatter_sd * linearization.rates_cps) ** 2
         observed = squares @ (profile @ posterior.scores) ** 2
         bins = np.flatnonzero(profile)
         information = posterior.information[bins[:, None], bins] @ squares
@@ -212,7 +318,7 @@ class Component(Struct, frozen=True, eq=False, kw_only=True, omit_defaults=True)
             beams = slice(count - 2 * len(HARMONICS), count)
             energy = np.sum((shape[beams].reshape(2, -1) * HARMONICS) ** 2)
             variances = (posterior.whitener[:, beams] ** 2).sum(axis=0)
-            dimension = max((1 - linearization.precision.diagonal()[beams] * variances).sum(), 0)
+            dimension = max((1 - linearization.precisions[beams] * variances).sum(), 0)
             beam_sd = math.sqrt((energy + BEAM_WEIGHT * BEAM_SD**2) / (dimension + BEAM_WEIGHT))
         return replace(
             self,

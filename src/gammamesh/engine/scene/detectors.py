@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from gammamesh.engine.arrays import Floats
+from gammamesh.engine.arrays import Floats, Point
 from gammamesh.engine.geometry import Geometry
 
 RAIN_DEGREE = 4
@@ -22,7 +22,8 @@ class Background(NamedTuple):
     """Per slot: the dry rate, and the rise in cps for a unit of rain with its standard deviation.
 
     A slot that is not in use has a `dry_cps` of 0. `drift_variance_per_s` is relative to the
-    squared level, and `dispersion` is the variance of a count over its mean.
+    squared level, and `dispersion` is the variance of a count over its mean. `yard_nats` is how
+    much likelier than on open ground it is that a stack has stood at a slot all along.
     """
 
     dry_cps: Floats
@@ -30,6 +31,7 @@ class Background(NamedTuple):
     response_sds_cps: Floats
     drift_variance_per_s: float
     dispersion: float = 1.0
+    yard_nats: Floats | None = None
 
 
 class Detectors:
@@ -64,10 +66,23 @@ class Detectors:
         flux: Floats = geometry.efficiency * (geometry.reference_m / ranges_m) ** 2 * attenuations
         return flux
 
+    def find_nearest_slot(self, point: Point) -> int:
+        return int(
+            np.where(self.is_used, self.geometry.compute_distances_m(point), np.inf).argmin()
+        )
+
+    def get_yard_nats(self, point: Point) -> float:
+        yard_nats = self.background.yard_nats
+        return 0.0 if yard_nats is None else yard_nats.item(self.find_nearest_slot(point))
+
+    def measure_outside_m(self, point_m: Floats) -> float:
+        """Return the distance from `point_m` to the rectangle around the detectors."""
+        (low_x, low_y), (high_x, high_y), (x_m, y_m) = *self.bounds_m, point_m.tolist()
+        return math.hypot(max(low_x - x_m, x_m - high_x, 0), max(low_y - y_m, y_m - high_y, 0))
+
     def evaluate_position(self, point_m: Floats) -> float:
         """Return log(2 pi p(`point_m`)), for a source's prior density p per square metre."""
-        outside_m = math.dist(point_m, point_m.clip(*self.bounds_m))
-        outside_nats = outside_m / (OUTSIDE_SPACINGS_PER_NAT * self.spacing_m)
+        outside_nats = self.measure_outside_m(point_m) / (OUTSIDE_SPACINGS_PER_NAT * self.spacing_m)
         return math.log(math.tau / self.area_m2) - min(outside_nats, MAX_OUTSIDE_NATS)
 
     def _build_polynomials(self) -> Floats:

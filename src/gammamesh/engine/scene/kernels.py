@@ -44,19 +44,8 @@ def compute_step_information(
 
 
 @compile_kernel
-def multiply_steps(information: Floats, steps: Floats, out: Floats) -> None:
-    """Set `out` [bins, slots] to I `steps`. Bins without a step cost nothing."""
-    out[:] = 0
-    for index in range(len(steps)):
-        if steps[index].any():
-            for other in range(len(steps)):
-                for slot in range(steps.shape[1]):
-                    out[other, slot] += steps[index, slot] * information[index, other, slot]
-
-
-@compile_kernel
 def multiply_profile(information: Floats, profile: Floats, out: Floats) -> None:
-    """Like `multiply_steps`, for a `profile` [bins] that all slots share."""
+    """Set `out` [bins, slots] to I `profile`. Bins without a step cost nothing."""
     out[:] = 0
     for index in range(len(profile)):
         if profile[index] != 0:
@@ -67,30 +56,30 @@ def multiply_profile(information: Floats, profile: Floats, out: Floats) -> None:
 
 @compile_kernel
 def absorb_steps(
-    information: Floats, scores: Floats, steps: Floats, mean: float, variances: Floats
+    information: Floats, scores: Floats, profile: Floats, means: Floats, variances: Floats
 ) -> float:
-    """Marginalize `steps` [bins, slots] times N(`mean`, `variances` [slots]), in place.
+    """Marginalize the steps `profile` [bins] times N(`means`, `variances`) [slots], in place.
 
-    With q = a'Ia, r = a's - mean q and g = variance / (1 + variance q) for each slot's steps a,
+    With q = a'Ia, r = a's - mean q and g = variance / (1 + variance q) for the profile a,
     s -= (mean + g r) Ia and I -= g Ia a'I. Return the log Bayes factor of that term:
     sum(mean (a's + r) + g r^2 - log(1 + variance q)) / 2.
     """
     bin_count, slot_count = scores.shape
     products = np.empty((bin_count, slot_count))
-    multiply_steps(information, steps, products)
+    multiply_profile(information, profile, products)
     precisions, totals = np.zeros(slot_count), np.zeros(slot_count)
     for index in range(bin_count):
         for slot in range(slot_count):
-            precisions[slot] += steps[index, slot] * products[index, slot]
-            totals[slot] += steps[index, slot] * scores[index, slot]
+            precisions[slot] += profile[index] * products[index, slot]
+            totals[slot] += profile[index] * scores[index, slot]
     gains, shifts, scaled = np.empty(slot_count), np.empty(slot_count), np.empty(slot_count)
     nats = 0.0
     for slot in range(slot_count):
         ratio = variances[slot] * max(precisions[slot], 0.0)
-        residual = totals[slot] - mean * precisions[slot]
+        residual = totals[slot] - means[slot] * precisions[slot]
         gains[slot] = variances[slot] / (1 + ratio)
-        shifts[slot] = mean + gains[slot] * residual
-        nats += mean * totals[slot] + shifts[slot] * residual - np.log1p(ratio)
+        shifts[slot] = means[slot] + gains[slot] * residual
+        nats += means[slot] * totals[slot] + shifts[slot] * residual - np.log1p(ratio)
     for index in range(bin_count):
         for slot in range(slot_count):
             scores[index, slot] -= shifts[slot] * products[index, slot]
@@ -102,20 +91,16 @@ def absorb_steps(
 
 
 @compile_kernel
-def compute_gram(
-    products: Floats, profiles: Floats, rows: Indexes, columns: Floats, dense: Floats
-) -> Floats:
+def compute_gram(products: Floats, profiles: Floats, rows: Indexes, columns: Floats) -> Floats:
     """Return the lower triangle of the information between all parameters.
 
-    The steps of a separable parameter p are `profiles[rows[p]]` x `columns[p]`. Those of the last
-    len(`dense`) parameters are `dense` [parameters, bins, slots]. For both, I times those steps is
-    `products[rows[p]]` x `columns[p]`.
+    The steps of parameter p are `profiles[rows[p]]` x `columns[p]`, with equal `rows` adjacent.
+    `products` [profiles, bins, slots] holds I times each profile.
     """
     count, bin_count, slot_count = len(rows), profiles.shape[1], columns.shape[1]
-    separable_count = count - len(dense)
     gram, weighted = np.zeros((count, count)), np.empty(slot_count)
     for p in range(count):
-        for q in range(min(p + 1, separable_count)):
+        for q in range(p + 1):
             if q == 0 or rows[q] != rows[q - 1]:
                 weighted[:] = 0
                 for index in range(bin_count):
@@ -128,13 +113,4 @@ def compute_gram(
             for slot in range(slot_count):
                 total += weighted[slot] * columns[q, slot]
             gram[p, q] = total
-    for q in range(separable_count, count):
-        steps = dense[q - separable_count]
-        for index in range(bin_count):
-            if steps[index].any():
-                for p in range(q, count):
-                    total = 0.0
-                    for slot in range(slot_count):
-                        total += steps[index, slot] * products[rows[p], index, slot]
-                    gram[p, q] += total
     return gram

@@ -13,11 +13,17 @@ ABSENT = -math.inf
 STRENGTH_MIXTURE = (0.6, 1.0, 0.2), (0.3, 1.7, 0.9), (0.1, 30.0, 2.5)
 """[spec] Weight, median relative to the typical strength, and standard deviation of the log."""
 
+COINCIDENCE_NATS = 13.8, 9.8
+"""[spec] The cost of a further source in each second near another's change, and in that second.
+They bound the spurious incidents for each true source, so they do not depend on the site's size."""
+
 
 class Kind(StrEnum):
-    """A source's level is its strength in cps. The others' are fractions of the background."""
+    """The level of a source or a beam is a strength in cps. The others' are of the background."""
 
     SOURCE = "source"
+    BEAM = "beam"
+    """What a source adds along a gap in its shielding, which is too narrow for its harmonics."""
     SHADOW = "shadow"
     """An obstruction, such as a container stack or a ship."""
     RAIN = "rain"
@@ -76,6 +82,8 @@ def build_priors(thresholds: Thresholds, typical_cps: float) -> Priors:
     """
     alarm_nats = thresholds.alarm
     fault_nats = alarm_nats - thresholds.corroboration - thresholds.offset
+    near_nats, same_nats = (max(alarm_nats - nats, 0) for nats in COINCIDENCE_NATS)
+    fault_relief = near_nats, max(same_nats - 3, 0)
     strengths = tuple((weight, ratio * typical_cps, sd) for weight, ratio, sd in STRENGTH_MIXTURE)
     return {
         Kind.SOURCE: Prior(
@@ -84,23 +92,31 @@ def build_priors(thresholds: Thresholds, typical_cps: float) -> Priors:
             strengths,
             removal_nats=alarm_nats + 1.2,
             ramp_nats=PARAMETERS.gradual_arrival_nats,
-            relief_nats=(7, 11),
+            relief_nats=(near_nats, same_nats),
+        ),
+        Kind.BEAM: Prior(
+            alarm_nats, 0.3, ((1, 300 * typical_cps, 2.5),), relief_nats=(0, max(alarm_nats - 3, 0))
         ),
         Kind.SHADOW: Prior(
             PARAMETERS.change_nats,
             0.2,
             ((1, 0.2, 0.45),),
-            removal_nats=alarm_nats + 4,
+            removal_nats=alarm_nats - PARAMETERS.open_ground_nats,
             change_nats=11,
             step_nats=1.5,
             relief_nats=(0, 6),
         ),
         Kind.RAIN: Prior(alarm_nats - 3.8, 0.25, ((1, 0.2, 1.0),), change_nats=12, step_nats=30),
         Kind.FAULT: Prior(
-            fault_nats, 0.05, ((1, 0.4, 1.3),), ramp_nats=2, wet_nats=2.5, relief_nats=(7, 8)
+            fault_nats, 0.05, ((1, 0.4, 1.3),), ramp_nats=2, wet_nats=2.5, relief_nats=fault_relief
         ),
         Kind.GROUP: Prior(
-            fault_nats + 6.5, 0.08, ((1, 0.25, 0.8),), ramp_nats=4, wet_nats=2.5, relief_nats=(7, 8)
+            fault_nats + 6.5,
+            0.08,
+            ((1, 0.25, 0.8),),
+            ramp_nats=4,
+            wet_nats=2.5,
+            relief_nats=fault_relief,
         ),
     }
 

@@ -26,8 +26,8 @@ SOURCE_TERM_COUNT = len(RADIAL_SDS) + 2 * len(HARMONICS)
 RADII_SPACINGS = {Kind.SHADOW: 0.46, Kind.RAIN: 4.4}
 """[physics] The median distance at which a shadow, or a shower, has half of its level."""
 
-PATCH_SDS = {Kind.SHADOW: np.array([0.45, 0.5, 0.5]), Kind.RAIN: np.array([0.4, 0.8, 0.8])}
-"""[tuned] Of the log radius, and of the two components of the ellipticity."""
+PATCH_SDS = {Kind.SHADOW: np.array([0.45, 0.5, 0.5, 1.2]), Kind.RAIN: np.array([0.4, 0.8, 0.8])}
+"""[tuned] Of the log radius, the ellipticity's two components, and a shadow's log sharpness."""
 
 
 class Signature(NamedTuple):
@@ -67,13 +67,14 @@ def compute_source_signature(detectors: Detectors, shape: Floats, beam_sd: float
 
 
 def compute_patch_signature(detectors: Detectors, kind: Kind, shape: Floats) -> Signature:
-    """Return -level / (1 + f) for a shadow, and response / (1 + f^2) for a shower.
+    """Return -level (1 + f / v)^-v for a shadow, and response / (1 + f^2) for a shower.
 
     f is the squared distance in radii, on an ellipse. `shape` is x_m, y_m, the log of the radius
-    over RADII_SPACINGS, and the ellipticity along the axes and along the diagonals.
+    over RADII_SPACINGS, and the ellipticity along the axes and along the diagonals. A shadow also
+    has log(v), its sharpness: a tall stack has a tail, as v = 1 gives, and a low one has none.
     """
     x, y = (detectors.points_m - shape[:2]).T
-    squares_m2, (log_radius, plus, cross) = x * x + y * y, shape[2:]
+    squares_m2, (log_radius, plus, cross) = x * x + y * y, shape[2:5]
     scale = math.exp(-2 * log_radius) / (RADII_SPACINGS[kind] * detectors.spacing_m) ** 2
     trace = math.sqrt(1 + plus**2 + cross**2)
     form_m2 = trace * squares_m2 + plus * (x * x - y * y) + 2 * cross * x * y
@@ -91,4 +92,8 @@ def compute_patch_signature(detectors: Detectors, kind: Kind, shape: Floats) -> 
         shares = 1 / (1 + form**2)
         slopes = declines * 2 * form * shares
         return Signature(detectors.responses_cps * shares, slopes, PATCH_SDS[kind])
-    return Signature(-detectors.levels_cps / (1 + form), declines / (1 + form), PATCH_SDS[kind])
+    sharpness = math.exp(shape[5])
+    ratios = form / sharpness
+    logs = sharpness * np.log1p(ratios)
+    slopes = np.vstack([declines / (1 + ratios), form / (1 + ratios) - logs])
+    return Signature(-detectors.levels_cps * np.exp(-logs), slopes, PATCH_SDS[kind])

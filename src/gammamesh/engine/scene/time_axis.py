@@ -57,6 +57,10 @@ class TimeAxis:
             profiles = self._profiles[changes] = -np.diff(ramps, axis=0, append=0.0)
         return profiles
 
+    def find_timing(self, span: Span) -> int:
+        """Return the index of the one of `timings` that is nearest to `span`."""
+        return int(np.abs(self.timings.spans_s - span).sum(axis=1).argmin())
+
     @cached_property
     def timings(self) -> Timings:
         times_s = np.union1d(self.edges_s[1:], self._known_s)

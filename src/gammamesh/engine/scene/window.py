@@ -49,7 +49,7 @@ detector by this error of its excess."""
 class Readings(NamedTuple):
     """Per bin and slot: the sum of the counts, and the seconds that were read.
 
-    `variances` is that of the part of the mean rate that no term of the scene describes.
+    `variances` is that of the part of the mean rate that no component describes.
     """
 
     totals: Floats
@@ -60,9 +60,10 @@ class Readings(NamedTuple):
 class Window:
     """`information` and `scores` are those of `kernels`, given the background alone.
 
-    The first bin holds the dry background. `excess_cps` [bins, slots] is what the scene adds, and
-    sets only the variances and the mean rain. Parameter p of the rain field has the steps
-    `profiles[rows[p]]` x `columns[p]`, and the prior N(0, `variances[p]`).
+    The first bin holds the rates before all changes. `excess_cps` [bins, slots] is what the scene
+    adds, and sets only the variances and the mean rain. Parameter p of the rain field has the steps
+    `profiles[rows[p]]` x `columns[p]`, and the prior N(0, `variances[p]`). `fit_count` is the
+    number of fits that have used the window.
     """
 
     def __init__(
@@ -73,7 +74,7 @@ class Window:
         readings: Readings,
         excess_cps: Floats,
     ) -> None:
-        self.detectors, self.priors, self.axis = detectors, priors, axis
+        self.detectors, self.priors, self.axis, self.fit_count = detectors, priors, axis, 0
         self.readings = readings = readings._replace(
             exposures_s=readings.exposures_s * detectors.is_used
         )
@@ -85,7 +86,7 @@ class Window:
         self.expected_cps = dry_cps + np.outer(rise, detectors.responses_cps)
         steps = np.diff(rise, prepend=0.0)
         elapsed_s = np.diff(axis.centers_s, prepend=axis.centers_s[0])
-        wet_variances = np.abs(steps) * rise.max() + rise**2 * elapsed_s / FIELD_MEMORY_S
+        wet_variances = np.abs(steps * np.abs(rise).max()) + rise**2 * elapsed_s / FIELD_MEMORY_S
         drift_variances = background.drift_variance_per_s * elapsed_s
         walk = np.outer(drift_variances + RUNOFF_SD**2 * wet_variances, detectors.levels_cps**2)
         outliers_cps = np.abs(detectors.dry_cps - detectors.typical_cps) / LEVEL_OUTLIER_SIGMAS
@@ -97,14 +98,14 @@ class Window:
             observed_cps - detectors.typical_cps, self.weights, walk
         )
         if rise.any():
-            response_steps = np.outer(steps, background.response_sds_cps)
-            absorb_steps(self.information, self.scores, response_steps, 0.0, np.ones(len(walk[0])))
+            variances = background.response_sds_cps**2
+            absorb_steps(self.information, self.scores, steps, 0 * variances, variances)
         common_variances = COMMON_DRIFT_RATIO * drift_variances + wet_variances
         common_variances[0] += COMMON_LEVEL_VARIANCE
-        rows, modes, variances = zip(
+        rows, modes, field_variances = zip(
             *self._list_field_terms(common_variances, wet_variances), strict=True
         )
-        self.rows, self.variances = np.array(rows), np.array(variances)
+        self.rows, self.variances = np.array(rows), np.array(field_variances)
         self.profiles = np.vstack([np.eye(axis.bin_count), steps])
         self.columns = detectors.rain_modes[list(modes)]
 
@@ -153,10 +154,10 @@ class Window:
         means = kernel @ (weights * rises).sum(axis=1) / precisions
         limits = DRY_RISE + RISE_SIGMAS / np.sqrt(precisions)
         limits += EXCESS_ERROR_SD / 4 * np.median(excess_cps / typical_cps, axis=1).clip(0)
-        rise: Floats = np.where(means > limits, means, 0.0)
+        rise: Floats = np.where(np.abs(means) > limits, means, 0.0)
         if not rise.any():
             return rise
-        is_read = precisions >= 1
+        is_read = precisions >= min(precisions.max(), 1)
         rise = np.interp(centers_s, centers_s[is_read], rise[is_read])
         ceilings = PARAMETERS.max_rise_per_s * (centers_s - centers_s[0])
-        return np.where(rise > 0, np.minimum.accumulate(rise - ceilings) + ceilings, 0.0)
+        return np.where(rise != 0, np.minimum.accumulate(rise - ceilings) + ceilings, 0.0)

@@ -7,10 +7,10 @@ import pytest
 from msgspec.structs import replace
 
 from gammamesh.engine.scene.components import Component, build_source
-from gammamesh.engine.scene.fit import SceneFit, finish_work, fit_scene
+from gammamesh.engine.scene.fit import SceneFit, fit_scene
 from gammamesh.engine.scene.kernels import absorb_steps, compute_step_information
 from gammamesh.engine.scene.priors import ABSENT, Kind
-from tests.engine.scene.windows import build_window
+from tests.engine.internals.scene.windows import build_window
 from tests.engine.synthetic import START_S, SyntheticSite
 
 ONSET_S = START_S + 60
@@ -28,7 +28,7 @@ def test_kernels_equal_the_dense_normal_likelihood():
         return -(squares + np.linalg.slogdet(covariance)[1]) / 2
 
     information, scores = compute_step_information(rates, weights, variances)
-    nats = absorb_steps(information, scores, steps, 0.7, np.array([0.3]))
+    nats = absorb_steps(information, scores, steps[:, 0].copy(), np.array([0.7]), np.array([0.3]))
 
     term = sums @ steps[:, 0]
     residuals, widened = rates[:, 0] - 0.7 * term, covariance + 0.3 * np.outer(term, term)
@@ -43,7 +43,9 @@ def test_kernels_equal_the_dense_normal_likelihood():
 @pytest.mark.parametrize("kind", [Kind.SOURCE, Kind.SHADOW, Kind.RAIN])
 def test_slopes_are_the_derivatives_of_the_log_signature(kind):
     detectors = build_window(SyntheticSite(20)).detectors
-    terms = np.random.default_rng(0).normal(0, 0.1, 14 if kind is Kind.SOURCE else 3)
+    terms = np.random.default_rng(0).normal(
+        0, 0.1, {Kind.SOURCE: 14, Kind.SHADOW: 4, Kind.RAIN: 3}[kind]
+    )
     component = Component(
         kind=kind,
         shape=np.append((195.0, 195.0), terms),
@@ -65,7 +67,7 @@ def test_joint_fit_locates_and_dates_two_overlapping_sources():
         build_source((140, 190), 150.0, ONSET_S, 0.09),
         build_source((225, 205), 10.0, 1020, 0.09),
     ]
-    fit = finish_work(fit_scene(build_window(site, scene), scene, 20))
+    fit = fit_scene(build_window(site, scene), scene, 20)
     for component, (point, strength_cps, onset_s) in zip(fit.scene, truths, strict=True):
         assert math.dist(component.point, point) < 4
         assert math.exp(component.log_levels[1]) == pytest.approx(strength_cps, rel=0.15)
@@ -75,28 +77,4 @@ def test_joint_fit_locates_and_dates_two_overlapping_sources():
 def test_a_source_that_is_not_there_lowers_the_objective():
     scene = [build_source((150, 200), 3.5, ONSET_S, 0.09)]
     window = build_window(SyntheticSite(300))
-    assert finish_work(fit_scene(window, scene, 10)).nats < SceneFit(window, []).nats - 15
-
-
-def test_dense_parameters_give_the_same_fit_as_separable_ones():
-    class DenseComponent(Component):
-        def linearize(self, window):
-            part = super().linearize(window)
-            dense = part.profiles[part.rows[1:], :, None] * part.columns[1:, None]
-            return part._replace(rows=part.rows[:1], columns=part.columns[:1], dense=dense)
-
-        def retime(self, posterior):
-            return 0.0, self
-
-    site = SyntheticSite(200)
-    site.add_source((150, 200), 20.0, ONSET_S)
-    scene = [build_source(point, 9.0, ONSET_S, 0.09) for point in ((145, 195), (250, 100))]
-    window = build_window(site, scene)
-    fields = {name: getattr(scene[0], name) for name in Component.__struct_fields__}
-    separable, dense = (
-        SceneFit(window, scene),
-        SceneFit(window, [DenseComponent(**fields), scene[1]]),
-    )
-    assert dense.scores == pytest.approx(separable.scores, abs=1e-6)
-    for one, other in zip(dense.posteriors, separable.posteriors, strict=True):
-        assert one.step == pytest.approx(other.step, abs=1e-6)
+    assert fit_scene(window, scene, 10).nats < SceneFit(window, []).nats - 15

@@ -1,0 +1,160 @@
+"""Decides whether a source of the scene is certain enough for a track of its own."""
+
+import math
+
+import numpy as np
+
+from gammamesh.engine.arrays import Floats
+from gammamesh.engine.changes import ChangeKind
+from gammamesh.engine.geometry import Geometry
+from gammamesh.engine.identity import SAME_SOURCE_REACH
+from gammamesh.engine.parameters import PARAMETERS
+from gammamesh.engine.scene.components import Component
+from gammamesh.engine.scene.estimates import estimate_source, measure_presence
+from gammamesh.engine.scene.fit import SceneFit
+from gammamesh.engine.scene.priors import Kind
+from gammamesh.engine.scene.proposals import NEIGHBOR_SPACINGS
+from gammamesh.engine.scene.search import HYSTERESIS_NATS
+from gammamesh.engine.scene.timing_priors import NEAR_S
+from gammamesh.engine.state import EngineState
+from gammamesh.engine.thresholds import Thresholds
+from gammamesh.engine.track import TrackState
+from gammamesh.engine.tracker import SETTLING_S, Tracker
+from gammamesh.engine.yards import Yards
+
+MIN_AGE_S = 8
+"""[tuned] A younger source may be a burst, or the start of a passage."""
+
+RECENT_S = 60
+"""[tuned] A source is present if the counts exclude that it left before the last this long."""
+
+PASSAGE_SPACINGS = 4.0
+"""[physics] A source this close to one that has just weakened or moved may be that one."""
+
+OUTSIDE_SPACINGS = 0.5
+"""[physics] Beyond the outermost detectors by this much, a source looks like a shower's side."""
+
+MAX_RADIUS_SPACINGS = 1.5
+"""[tuned] A source with a wider circle rests on one detector."""
+
+MASKING_SHARE, PEAK_SLOT_COUNT = 0.1, 3
+"""[tuned] Other sources that add this share of a source's highest excesses can hide it."""
+
+
+class Confirmation:
+    def __init__(
+        self, geometry: Geometry, thresholds: Thresholds, state: EngineState, tracker: Tracker
+    ) -> None:
+        self._geometry, self._thresholds = geometry, thresholds
+        self._state, self._tracker = state, tracker
+
+    def is_confirmed(self, fit: SceneFit, source: Component) -> bool:
+        """Return whether `source` has beaten its rivals, and stands still among the detectors.
+
+        Its prior holds the alarm threshold. In rain it needs the classifier's further margin, and
+        what is left of a weakened source needs HYSTERESIS_NATS.
+        """
+        window, thresholds = fit.window, self._thresholds
+        age_s, axis = window.axis.end_s - source.changed_s, window.axis
+        is_wet = (
+            np.abs(window.rise[axis.edges_s[1:] >= source.changed_s]).max() > PARAMETERS.dry_field
+        )
+        margin_nats = thresholds.get_alarm(age_s, is_wet=bool(is_wet)) - thresholds.alarm
+        margin_nats += HYSTERESIS_NATS * (len(source.changes) > 1)
+        if source.due_s <= axis.end_s or source.margin_nats < margin_nats or age_s < MIN_AGE_S:
+            return False
+        spacing_m = self._geometry.spacing_m
+        if any(
+            other.due_s == 0
+            and math.dist(other.point, source.point) < NEIGHBOR_SPACINGS * spacing_m
+            for other in fit.scene
+        ):
+            return False
+        is_located = self.is_located(fit, source)
+        return is_located and self.is_present(fit, source) and not self.may_be_passing(fit, source)
+
+    def is_located(self, fit: SceneFit, source: Component) -> bool:
+        """Return whether `source` lies among the detectors, and more than one of them shows it."""
+        radius_m = estimate_source(fit, source).estimate.radius_m
+        is_sharp = radius_m < MAX_RADIUS_SPACINGS * self._geometry.spacing_m
+        return is_sharp and self.is_among_detectors(fit, source)
+
+    def is_among_detectors(self, fit: SceneFit, source: Component) -> bool:
+        outside_m = fit.window.detectors.measure_outside_m(source.shape[:2])
+        return outside_m < OUTSIDE_SPACINGS * self._geometry.spacing_m
+
+    def is_present(self, fit: SceneFit, source: Component, ended_s: int = 0) -> bool:
+        """Return whether the counts exclude that `source` has left.
+
+        That needs more if a track at its position has ended, or is about to, at `ended_s`.
+        """
+        reach_m = SAME_SOURCE_REACH * self._geometry.spacing_m
+        for change in self._state.changes.values():
+            is_near = (
+                change.kind is ChangeKind.SOURCE and math.dist(change.point, source.point) < reach_m
+            )
+            if is_near and change.end is not None and not source.key:
+                ended_s = max(ended_s, change.end[1])
+        nats = measure_presence(fit, source, max(fit.window.axis.end_s - RECENT_S, ended_s))
+        return source.has_arrived and nats >= (
+            PARAMETERS.change_nats if ended_s else PARAMETERS.exclusion_nats
+        )
+
+    def is_masked(self, fit: SceneFit, source: Component) -> bool:
+        """Return whether other sources can hide `source` from the classifier.
+
+        Otherwise the classifier decides, because it knows more shapes of rain and obstructions.
+        """
+        is_coincident = any(
+            abs(start_s - source.changed_s) <= NEAR_S
+            for other in fit.scene
+            if other.key and other is not source
+            for start_s, _ in other.changes
+        )
+        return is_coincident or len(source.changes) > 1 or self.is_overlapped(fit, source)
+
+    def is_overlapped(self, fit: SceneFit, source: Component) -> bool:
+        """Return whether other sources add, or have added, MASKING_SHARE of its highest rates."""
+        rates_cps = source.compute_signature(fit.window.detectors).rates_cps
+        rates_cps = math.exp(source.log_levels[-1]) * rates_cps
+        slots = rates_cps.argsort()[-PEAK_SLOT_COUNT:]
+        others_cps = sum(
+            math.exp(other.log_levels.max()) * posterior.linearization.rates_cps[slots].sum()
+            for other, posterior in zip(fit.scene, fit.posteriors, strict=True)
+            if other.kind is Kind.SOURCE and other is not source
+            if other.has_arrived or self._is_certain_removal(other, source, rates_cps)
+        )
+        return bool(others_cps > MASKING_SHARE * rates_cps[slots].sum())
+
+    def _is_certain_removal(self, removal: Component, source: Component, rates_cps: Floats) -> bool:
+        """Return whether `removal` is no stack's arrival, whose departure `source` could be."""
+        is_doubtful = Yards(self._geometry, self._state).list_doubtful_removals(rates_cps)
+        (start_s, end_s), *others = removal.changes
+        is_recent = 0 <= source.changed_s - end_s < PARAMETERS.slow_deadline_s
+        is_sudden = start_s == end_s and not others
+        return (
+            is_sudden and is_recent and removal.margin_nats >= HYSTERESIS_NATS and not is_doubtful
+        )
+
+    def may_be_passing(self, fit: SceneFit, source: Component) -> bool:
+        """Return whether a source near `source` is moving, or may have begun to move."""
+        first_s = self._state.time_s - SETTLING_S
+        points = [
+            track.course.point if track.course else track.estimate.point
+            for track in self._state.tracks
+            if track.state is TrackState.MOVING
+            or self._tracker.is_fading(track)
+            or (track.ended_s is not None and track.found_s > first_s)
+        ]
+        points += [
+            other.point
+            for other in fit.scene
+            if other.kind is Kind.SOURCE
+            and other is not source
+            and other.changed_s > first_s
+            and other.log_levels[-1] < other.log_levels[-2]
+        ]
+        reports = filter(None, (incident.report for incident in self._state.incidents))
+        points += [(report.x_m, report.y_m) for report in reports if report.is_moving]
+        reach_m = PASSAGE_SPACINGS * self._geometry.spacing_m
+        return any(math.dist(point, source.point) < reach_m for point in points)

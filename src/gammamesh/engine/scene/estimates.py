@@ -1,0 +1,125 @@
+"""Turns the posterior of a scene's source into a position, a strength and their error bars."""
+
+import math
+
+import numpy as np
+
+from gammamesh.engine.fit import (
+    POSITION_FLOOR,
+    RADIUS_FACTOR,
+    STRENGTH_FLOOR,
+    Estimate,
+    JointEstimate,
+    compute_radius_m,
+)
+from gammamesh.engine.geometry import build_grid
+from gammamesh.engine.scene.components import Component
+from gammamesh.engine.scene.fit import SceneFit
+from gammamesh.engine.scene.priors import Kind
+from gammamesh.engine.scene.signatures import RADIAL_SPACINGS
+
+LINE_SIGMAS, CIRCLE_SIGMAS, AXIS_EXPONENT = 1.96, 2.448, 2.6
+"""The radius that holds 95% of a normal, in its largest standard deviation: if the other is 0, if
+both are equal, and the power of their ratio that interpolates between those to within 2%."""
+
+NORMAL_NATS = 150.0
+"""[tuned] The posterior of a source with less evidence is far from normal."""
+
+_OFFSETS = build_grid(*[np.linspace(-1, 1, 33)] * 2)
+_LOG_RATIOS = np.linspace(-1.5, 1.5, 41)
+
+
+def estimate_source(fit: SceneFit, component: Component) -> JointEstimate:
+    """Return the Laplace posterior of the active source `component`.
+
+    The other components, the shielding and the detectors' scatter are marginalized.
+    """
+    posterior, detectors = fit.posteriors[fit.scene.index(component)], fit.window.detectors
+    linearization, spacing_m = posterior.linearization, detectors.spacing_m
+    whitener = posterior.whitener[:, [0, 1, -1]]
+    precision = np.linalg.inv(whitener.T @ whitener)
+    # The fit bounds the position with a precision that its flat prior does not have.
+    precision[:2, :2] -= (1 - 1e-3) * np.diag(linearization.precisions[:2])
+    covariance = np.linalg.inv(precision)
+    minor_m, major_m = np.sqrt(np.linalg.eigvalsh(covariance[:2, :2]).clip(1e-12))
+    sigmas = LINE_SIGMAS + (CIRCLE_SIGMAS - LINE_SIGMAS) * (minor_m / major_m) ** AXIS_EXPONENT
+    strength_cps, rates_cps = math.exp(component.log_levels[-1]), linearization.rates_cps
+    totals = linearization.profiles[0] @ posterior.scores
+    factors = 1 + linearization.scatter_variances * rates_cps * totals
+    attenuation_per_m = detectors.geometry.attenuation_per_m
+    attenuation_per_m -= component.shape.item(2) / (RADIAL_SPACINGS * spacing_m)
+    estimate = Estimate(
+        point=component.point,
+        radius_m=math.hypot(sigmas * major_m, POSITION_FLOOR * spacing_m),
+        strength_cps=strength_cps,
+        log_sd=math.sqrt(abs(covariance[2, 2]) + STRENGTH_FLOOR**2),
+        statistic=0.0,
+        attenuation_per_m=max(attenuation_per_m, 0.0),
+    )
+    return JointEstimate(estimate, strength_cps * rates_cps * factors.clip(0.3, 3))
+
+
+def integrate_source(fit: SceneFit, source: Component) -> JointEstimate:
+    """Return the posterior of `source`. That of a faint one is summed on a grid.
+
+    Near a detector it is a ring or has several modes. A position's likelihood is that of its
+    template as a step in the scene without `source`, with the other components marginalized.
+    """
+    joint, window = estimate_source(fit, source), fit.window
+    (start_s, end_s), *later = source.changes
+    if later or start_s != end_s or measure_presence(fit, source, 0) > NORMAL_NATS:
+        return joint
+    geometry, index = window.detectors.geometry, int(window.axis.edges_s[:-2].searchsorted(start_s))
+    points_m = source.point + geometry.spacing_m * _OFFSETS
+    others = SceneFit(window, [other for other in fit.scene if other is not source])
+    scores, precisions = others.project_templates(geometry.compute_responses(points_m), index)
+    log_levels = source.log_levels[-1] + _LOG_RATIOS
+    levels = np.exp(log_levels)[:, None]
+    nats = levels * (scores - levels * precisions / 2)
+    nats += [window.priors[Kind.SOURCE].evaluate_level(x)[:1] for x in log_levels.tolist()]
+    weights = np.exp(nats - nats.max())
+    weights /= weights.sum()
+    center_m, log_level = weights.sum(axis=0) @ points_m, float(weights.sum(axis=1) @ log_levels)
+    radius_m = compute_radius_m(points_m - center_m, weights.sum(axis=0))
+    log_variance = weights.sum(axis=1) @ (log_levels - log_level) ** 2
+    estimate = joint.estimate._replace(
+        point=(center_m.item(0), center_m.item(1)),
+        radius_m=math.hypot(RADIUS_FACTOR * radius_m, POSITION_FLOOR * geometry.spacing_m),
+        strength_cps=math.exp(log_level),
+        log_sd=max(math.sqrt(log_variance + STRENGTH_FLOOR**2), joint.estimate.log_sd),
+        mode=(source.point, joint.estimate.strength_cps),
+    )
+    radius_m = max(estimate.radius_m, joint.estimate.radius_m)
+    return joint._replace(estimate=estimate._replace(radius_m=radius_m))
+
+
+def join_estimates(parts: list[JointEstimate]) -> JointEstimate:
+    """Return one source at the centroid of `parts`, whose circle holds the circles of all."""
+    if len(parts) == 1:
+        return parts[0]
+    estimates = [part.estimate for part in parts]
+    strengths_cps = [estimate.strength_cps for estimate in estimates]
+    x_m, y_m = np.average([e.point for e in estimates], axis=0, weights=strengths_cps).tolist()
+    estimate = estimates[0]._replace(
+        point=(x_m, y_m),
+        radius_m=max(math.dist(e.point, (x_m, y_m)) + e.radius_m for e in estimates),
+        strength_cps=sum(strengths_cps),
+        mode=None,
+        log_sd=float(np.average([e.log_sd for e in estimates], weights=strengths_cps)),
+    )
+    return JointEstimate(estimate, np.sum([part.signal for part in parts], axis=0))
+
+
+def measure_presence(fit: SceneFit, source: Component, last_s: int) -> float:
+    """Return the least nats of the active `source` against its end at any time up to `last_s`.
+
+    An end at a bin is the step -level x signature, which gains -level s - level^2 I / 2.
+    """
+    edges_s = fit.window.axis.edges_s[:-1]
+    first, last = (int(edges_s.searchsorted(s)) for s in (source.changes[-1][1], last_s))
+    bins = np.arange(min(first, len(edges_s) - 1), min(max(first, last) + 1, len(edges_s)))
+    rates_cps = fit.posteriors[fit.scene.index(source)].linearization.rates_cps
+    rates_cps = math.exp(source.log_levels[-1]) * rates_cps
+    return float(
+        (fit.scores[bins] @ rates_cps + fit.information[bins, bins] @ rates_cps**2 / 2).min()
+    )

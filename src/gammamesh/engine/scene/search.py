@@ -1,0 +1,305 @@
+"""Searches for the best scene of one window.
+
+There are two moves. A birth adds the component or change that best explains a residual peak. A
+revision removes some of the scene and repeats births there, which covers death, change of kind,
+split and merge. Both end in a joint fit of all components, and are accepted on `SceneFit.nats`.
+"""
+
+import itertools
+import math
+from collections.abc import Collection, Iterator
+
+import numpy as np
+from msgspec.structs import replace
+
+from gammamesh.engine.arrays import Point
+from gammamesh.engine.scene.components import UNEVEN_SCATTER_SD, Component
+from gammamesh.engine.scene.fit import SceneFit, fit_scene
+from gammamesh.engine.scene.priors import ABSENT, Kind
+from gammamesh.engine.scene.proposals import (
+    MASKED_PEAK_SIGMAS,
+    NEIGHBOR_SPACINGS,
+    PEAK_SPACINGS,
+    Peak,
+    Proposer,
+)
+from gammamesh.engine.scene.state import Rejection
+from gammamesh.engine.scene.window import Window
+
+MAX_FIT_COUNT = 400
+"""[spec] A review starts no further move after this many fits."""
+
+ITERATION_COUNT, PEAK_COUNT, MAX_BIRTH_COUNT, MAX_REVISION_COUNT = 10, 3, 8, 2
+"""[tuned] The steps of a fit, the peaks tried for a birth, and the moves of a review. New ones,
+and sources without a key, are revised beyond that count."""
+
+MAX_COMPONENT_COUNT = 24
+"""[spec] Bounds the cost of a fit, and the size of a checkpoint."""
+
+MAX_REBUILT_COUNT, MAX_SPLIT_COUNT = 3, 3
+"""[tuned] The most neighbors that a revision rebuilds, and the most parts of a split source."""
+
+MIN_GAIN_NATS, HYSTERESIS_NATS = 0.3, 7.0
+"""[tuned] A revision must gain the first, and the second for each source that loses its key."""
+
+MARGIN_LIMIT_NATS, UNEVEN_MARGIN_NATS = 15.0, 12.0
+"""[tuned] A rival that must trail by more is not fitted. An uneven source never leads by more."""
+
+AGE_MARGIN_NATS, MIN_MARGIN_NATS, RIVAL_MARGIN_NATS = 30.0, 2.0, 20.0
+"""[tuned] A component is revised again after its age, times its margin over the first. That margin
+counts as at least the second for a source, and the third for anything else."""
+
+IDENTITY_SPACINGS = 1.0
+"""[tuned] A rebuilt source inherits a key from within this distance."""
+
+SUSPECT_NATS = 6.0
+"""[spec] A source that lacks less than this is a suspect."""
+
+SUSPECT_SIGMAS = 4.6
+"""[tuned] A suspect needs this z, for the search over time or the skew of an uneven source's
+scatter, unless it arrived with an even source."""
+
+RETRY_S, MAX_RETRY_NATS = 32, 20.0
+"""[tuned] A rejected peak waits this long, or until its z^2 grows by the nats that it lacked."""
+
+
+class Search:
+    """One review of `window`. Sources with `fixed_keys` cannot be removed.
+
+    Afterwards, `peak_sigmas` is the z of the highest rise that the scene leaves unexplained, and
+    `is_complete` is whether the births came to an end, so that the scene describes the counts.
+    """
+
+    def __init__(
+        self,
+        window: Window,
+        proposer: Proposer,
+        rejections: list[Rejection],
+        fixed_keys: Collection[int],
+    ) -> None:
+        self._window, self._proposer, self._fixed_keys = window, proposer, fixed_keys
+        self._time_s, self._spacing_m = window.axis.end_s, window.detectors.spacing_m
+        self.rejections = [item for item in rejections if item.until_s > self._time_s]
+        self.peak_sigmas, self.is_complete = 0.0, False
+
+    def improve_scene(self, scene: list[Component], iteration_count: int) -> SceneFit:
+        """Return the best fit, after `iteration_count` steps from `scene` and the due moves."""
+        fit = fit_scene(self._window, scene, iteration_count)
+        for _ in range(MAX_BIRTH_COUNT):
+            self.peak_sigmas = 0.0
+            grown = self._add_best_birth(fit)
+            if grown is None or not self._measure_gain(fit, grown) > 0:
+                self.is_complete = True
+                break
+            fit = self._accept_fit(fit, grown)
+            if self._window.fit_count > MAX_FIT_COUNT:
+                break
+        for count in range(2 * MAX_BIRTH_COUNT if self.is_complete else 0):
+            due = [c for c in fit.scene if c.due_s <= self._time_s]
+            new = [c for c in due if c.due_s == 0 or (c.is_active_source and not c.key)]
+            if (
+                not (new or (due and count < MAX_REVISION_COUNT))
+                or self._window.fit_count > MAX_FIT_COUNT
+            ):
+                break
+            fit = self._revise(fit, min(new or due, key=lambda c: c.due_s))
+        return fit
+
+    def _add_best_birth(
+        self,
+        fit: SceneFit,
+        center: Point | None = None,
+        excluded_kind: Kind | None = None,
+        min_gain: float = 0.0,
+    ) -> SceneFit | None:
+        """Return the best fitted birth that may gain `min_gain`, anywhere or near `center`."""
+        best = None
+        for peak in itertools.islice(self._proposer.list_peaks(fit, center), PEAK_COUNT):
+            if center is None:
+                self.peak_sigmas = max(self.peak_sigmas, peak.sigmas)
+                if self._is_rejected(peak):
+                    continue
+            local, source = self._fit_births(
+                fit, peak, excluded_kind, min_gain, is_new=center is None
+            )
+            if local is not None and (best is None or local.nats > best.nats):
+                best = local
+            if local is not None and local.nats > fit.nats:
+                break
+            if center is None:
+                self._reject_peak(peak, fit, local, source)
+        return best
+
+    def _reject_peak(
+        self, peak: Peak, fit: SceneFit, best: SceneFit | None, source: SceneFit | None
+    ) -> None:
+        """Record that `best` was the best fit of `peak`, and `source` that with a source."""
+        lacking_nats = fit.nats - best.nats if best else SUSPECT_NATS
+        squares = peak.sigmas**2 + min(lacking_nats, MAX_RETRY_NATS)
+        sigmas = math.copysign(math.sqrt(squares), peak.sigmas)
+        is_close = source is not None and source.nats > fit.nats - SUSPECT_NATS
+        time_s = self._window.axis.edges_s[peak.bin_index]
+        is_onset = any(c.is_active_source and c.changed_s == time_s for c in fit.scene)
+        is_even = all(c.scatter_sd <= UNEVEN_SCATTER_SD for c in fit.scene if c.is_active_source)
+        min_sigmas = MASKED_PEAK_SIGMAS if is_onset and is_even else SUSPECT_SIGMAS
+        suspect = source.scene[-1] if source and is_close and peak.sigmas > min_sigmas else None
+        self.rejections = [item for item in self.rejections if not self._is_same(peak, item)]
+        self.rejections.append(Rejection(peak.point, sigmas, self._time_s + RETRY_S, suspect))
+
+    def _fit_births(
+        self,
+        fit: SceneFit,
+        peak: Peak,
+        excluded_kind: Kind | None,
+        min_gain: float,
+        *,
+        is_new: bool,
+    ) -> tuple[SceneFit | None, SceneFit | None]:
+        """Return the best fit that explains `peak`, and the one with a further source there.
+
+        At a peak that `is_new`, that source is fitted even if it trails by SUSPECT_NATS.
+        """
+        best, source, best_nats = None, None, fit.nats + min_gain
+        for gain, scene in self._proposer.list_proposals(fit, peak, excluded_kind):
+            is_source = len(scene) > len(fit.scene) and scene[-1].is_active_source
+            target_nats = best_nats - SUSPECT_NATS * (is_new and is_source)
+            if fit.nats + gain > target_nats and len(scene) <= MAX_COMPONENT_COUNT:
+                fitted = fit_scene(self._window, scene, ITERATION_COUNT, target_nats)
+                best = fitted if best is None or fitted.nats > best.nats else best
+                source, best_nats = fitted if is_source else source, max(best_nats, best.nats)
+        return best, source
+
+    def _is_same(self, peak: Peak, rejection: Rejection) -> bool:
+        is_near = math.dist(peak.point, rejection.point) < PEAK_SPACINGS * self._spacing_m
+        return is_near and peak.sigmas * rejection.sigmas > 0
+
+    def _is_rejected(self, peak: Peak) -> bool:
+        return any(
+            self._is_same(peak, item) and abs(peak.sigmas) < abs(item.sigmas)
+            for item in self.rejections
+        )
+
+    def _revise(self, fit: SceneFit, component: Component) -> SceneFit:
+        """Return the best of `fit` and the rivals of `component`, and set when that is due."""
+        best, gain, margin = fit, MIN_GAIN_NATS, math.inf
+        others = [c for c in fit.scene if c is not component]
+        for scene, excluded_kind, is_absent in self._list_starts(fit, component):
+            rivals, bound = self._rebuild(fit, scene, component.point, excluded_kind)
+            for rival in rivals:
+                if (rival_gain := self._measure_gain(fit, rival)) > gain:
+                    best, gain = rival, rival_gain
+                bound = min(bound, fit.nats - rival.nats)
+            margin = min(margin, bound) if is_absent else margin
+        if component.is_active_source:
+            for rival in self._split_source(fit, component, others):
+                if (rival_gain := self._measure_gain(fit, rival)) > gain + MIN_GAIN_NATS:
+                    best, gain = rival, rival_gain
+        lead = margin + HYSTERESIS_NATS * bool(component.key)
+        lead = max(lead, MIN_MARGIN_NATS if component.is_active_source else RIVAL_MARGIN_NATS)
+        lead = min(lead, UNEVEN_MARGIN_NATS if component.is_uneven else AGE_MARGIN_NATS)
+        delay_s = (self._time_s - component.changed_s) * lead / AGE_MARGIN_NATS
+        due_s = self._time_s + max(math.ceil(delay_s), 1)
+        revised = replace(component, due_s=due_s, margin_nats=min(margin, AGE_MARGIN_NATS))
+        if best is not fit:
+            return self._accept_fit(fit, best)
+        fit.scene = [revised if c is component else c for c in fit.scene]
+        return fit
+
+    def _list_starts(
+        self, fit: SceneFit, component: Component
+    ) -> Iterator[tuple[list[Component], Kind | None, bool]]:
+        """Yield the scene without `component`, its neighbors too, each change, or its last level.
+
+        With each come the kind that may not be born again, and whether its presence differs.
+        """
+        others, reach_m = (
+            [c for c in fit.scene if c is not component],
+            NEIGHBOR_SPACINGS * self._spacing_m,
+        )
+        if component.key not in self._fixed_keys:
+            yield others, component.kind, True
+        distant = [c for c in others if math.dist(c.point, component.point) > reach_m]
+        if 0 < len(others) - len(distant) <= MAX_REBUILT_COUNT:
+            yield distant, None, False
+        changes, log_levels = component.changes, component.log_levels
+        for index in range(1, len(changes)):
+            kept = changes[:index] + changes[index + 1 :]
+            joined = replace(component, changes=kept, log_levels=np.delete(log_levels, index + 1))
+            is_end = index + 1 == len(changes) and log_levels[-1] == ABSENT
+            yield [*others, replace(joined, due_s=0)], None, is_end
+        if len(changes) > 1 and log_levels[-1] > ABSENT:
+            ended = replace(component, log_levels=np.append(log_levels[:-1], ABSENT), due_s=0)
+            yield [*others, ended], component.kind, True
+
+    def _rebuild(
+        self, fit: SceneFit, scene: list[Component], center: Point, excluded_kind: Kind | None
+    ) -> tuple[list[SceneFit], float]:
+        """Return the fits of `scene` after each birth, and how far the untried ones trail `fit`.
+
+        It gets one more birth than it has fewer changes than `fit`.
+        """
+        rivals = [(fit_scene(self._window, scene, ITERATION_COUNT // 2))]
+        removed_count = sum(len(c.changes) for c in fit.scene) - sum(len(c.changes) for c in scene)
+        for remaining_count in range(removed_count + 1, 0, -1):
+            min_gain = max(fit.nats - rivals[-1].nats - MARGIN_LIMIT_NATS, 0) / remaining_count
+            grown = self._add_best_birth(rivals[-1], center, excluded_kind, min_gain)
+            if grown is None:
+                return rivals, max(MARGIN_LIMIT_NATS, min_gain / 4)
+            rivals.append(grown)
+        return rivals, math.inf
+
+    def _split_source(
+        self, fit: SceneFit, component: Component, others: list[Component]
+    ) -> list[SceneFit]:
+        """Return `others` with one new source and with more, all placed before any is fitted."""
+        base, rivals = (fit_scene(self._window, others, 0)), []
+        for count in range(MAX_SPLIT_COUNT if component.is_uneven else 1):
+            peaks = self._proposer.list_peaks(base, component.point)
+            if (peak := next((peak for peak in peaks if peak.sigmas > 0), None)) is None:
+                break
+            scene = self._proposer.propose_birth(base, peak, Kind.SOURCE).scene
+            rivals.append(fit_scene(self._window, scene, 2 * ITERATION_COUNT, fit.nats))
+            if component.is_uneven and count + 1 < MAX_SPLIT_COUNT:
+                base = fit_scene(self._window, scene, 0)
+        return rivals
+
+    def _inherit_keys(self, old: list[Component], new: list[Component]) -> list[Component]:
+        """Give each key that `new` lacks to the nearest source without one."""
+        new, keys = list(new), {c.key for c in new}
+        pairs = sorted(
+            (math.dist(lost.point, other.point), lost.key, index)
+            for lost in old
+            if lost.key and lost.key not in keys
+            for index, other in enumerate(new)
+            if other.kind is Kind.SOURCE
+            and other.has_arrived
+            and (
+                other.is_active_source == lost.is_active_source
+                or other.changes[0] == lost.changes[0]
+            )
+        )
+        for distance_m, key, index in pairs:
+            is_free = not new[index].key and key not in keys
+            if is_free and distance_m < IDENTITY_SPACINGS * self._spacing_m:
+                new[index] = replace(new[index], key=key)
+                keys.add(key)
+        return new
+
+    def _measure_gain(self, fit: SceneFit, rival: SceneFit) -> float:
+        kept = {c.key for c in self._inherit_keys(fit.scene, rival.scene)}
+        lost = [c.key for c in fit.scene if c.key and c.key not in kept and c.is_active_source]
+        if any(key in self._fixed_keys for key in lost):
+            return ABSENT
+        return rival.nats - fit.nats - HYSTERESIS_NATS * len(lost)
+
+    def _accept_fit(self, fit: SceneFit, rival: SceneFit) -> SceneFit:
+        """Return `rival` with inherited keys. The neighbors of what has changed become due."""
+        changed = [c.point for c in rival.scene if c.due_s == 0]
+        reach_m = NEIGHBOR_SPACINGS * self._spacing_m
+        rival.scene = [
+            replace(c, due_s=min(c.due_s, self._time_s))
+            if any(math.dist(c.point, point) < reach_m for point in changed)
+            else c
+            for c in self._inherit_keys(fit.scene, rival.scene)
+        ]
+        return rival

@@ -1,0 +1,79 @@
+"""The search for a scene: what it finds from nothing, its bounds, and its stored form."""
+
+import math
+
+import numpy as np
+import pytest
+
+from gammamesh.engine.scene import search
+from gammamesh.engine.scene.components import build_source
+from gammamesh.engine.scene.estimates import estimate_source
+from gammamesh.engine.scene.fit import fit_scene
+from gammamesh.engine.scene.priors import Kind
+from gammamesh.engine.scene.proposals import Proposer
+from gammamesh.engine.state_codec import decode_state
+from tests.engine.builders.companions import DISTANT, compute_excess, create_site
+from tests.engine.internals.scene.windows import build_window
+from tests.engine.misreporting import find_nearest
+from tests.engine.synthetic import START_S, SyntheticSite
+
+ONSET_S = START_S + 60
+
+
+def search_scene(window):
+    proposer = Proposer(window.detectors.geometry)
+    return search.Search(window, proposer, [], ()).improve_scene([], 0).scene
+
+
+def test_a_source_a_shadow_and_a_fault_each_get_their_kind():
+    site = SyntheticSite(300)
+    site.add_source((100, 100), 10.0, ONSET_S)
+    squares_m2 = ((site.points - (290, 110)) ** 2).sum(axis=1)
+    site.rates[ONSET_S + 80 :] *= 1 - 0.3 * np.exp(-squares_m2 / 2 / 30**2)
+    site.rates[ONSET_S + 150 :, find_nearest(site, (200, 300), 1)] *= 2
+    points = {component.kind: component.point for component in search_scene(build_window(site))}
+    expected = {Kind.SOURCE: (100, 100), Kind.SHADOW: (290, 110), Kind.FAULT: (200, 300)}
+    assert points.keys() == expected.keys()
+    assert all(math.dist(points[kind], expected[kind]) < 30 for kind in expected)
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_quiet_counts_have_no_component(seed):
+    assert search_scene(build_window(SyntheticSite(300, seed))) == []
+
+
+def test_no_move_starts_after_the_limit_of_fits(monkeypatch):
+    monkeypatch.setattr(search, "MAX_FIT_COUNT", 1)
+    site = SyntheticSite(200)
+    for point in (80, 80), (300, 90), (200, 300):
+        site.add_source(point, 20.0, ONSET_S)
+    assert len(search_scene(build_window(site))) == 1
+
+
+@pytest.mark.parametrize("scatter_sd", [0.1, 0.2, 0.3])
+def test_the_level_and_scatter_of_a_fringe_are_recovered_under_another_attenuation(scatter_sd):
+    site = create_site(1, duration_s=360)
+    levels_cps = compute_excess(site, DISTANT, 100_000, scatter_sd=0, path_m=150)
+    steps_cps = compute_excess(site, DISTANT, 100_000, scatter_sd, path_m=150)
+    site.rates[ONSET_S:] += steps_cps
+    scene = [build_source(DISTANT, 50_000.0, ONSET_S, 0.09)]
+    fit = fit_scene(build_window(site, scene), scene, 30)
+    (source,) = fit.scene
+    signal_cps = estimate_source(fit, source).signal
+    model_cps = source.predict_excess(fit.window.detectors, fit.window.axis)[-1]
+    assert np.median(np.abs(np.log(model_cps / levels_cps))) < scatter_sd / 3
+    assert np.median(np.abs(signal_cps - steps_cps)) < 0.5
+    assert source.scatter_sd == pytest.approx(scatter_sd, rel=0.3)
+
+
+def test_a_checkpoint_holds_the_components():
+    site = SyntheticSite(200)
+    for point in (80, 80), (300, 90), (200, 300):
+        site.add_source(point, 20.0, ONSET_S)
+    monitor = site.replay()[0]
+    scene, stored = monitor._state.scene, decode_state(monitor.export_state()).scene
+    assert (stored.due_s, len(stored.components)) == (scene.due_s, 3)
+    for before, after in zip(scene.components, stored.components, strict=True):
+        assert (after.key, after.changes, after.due_s) == (before.key, before.changes, before.due_s)
+        assert after.shape == pytest.approx(before.shape, abs=1e-4)
+        assert after.log_levels == pytest.approx(before.log_levels)
