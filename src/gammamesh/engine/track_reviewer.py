@@ -146,9 +146,11 @@ class TrackReviewer:
         if is_foreign and report and not is_withdrawn and result.span[1] <= report.last_s:
             return False  # its owner has seen it since, so the fringe was overestimated
         outcome: Outcome = result.outcome
+        # Until then, a path may still show that it has driven off.
+        may_end = result.span[0] < fit.end_s - MAX_PATH_S
+        if outcome is Outcome.CHANGED and not is_foreign and self._scene.has_left(track):
+            outcome = Outcome.ENDED if may_end else Outcome.PENDING  # the rise is something else
         if outcome is Outcome.CHANGED:
-            # Until then, a path may still show that it has driven off.
-            may_end = result.span[0] < fit.end_s - MAX_PATH_S
             if not is_foreign and tracker.change(
                 track, result.span, result.point, fit, may_end=may_end
             ):

@@ -137,6 +137,12 @@ class Component(Struct, frozen=True, eq=False, kw_only=True, omit_defaults=True)
         return self.log_levels.item(0) == ABSENT
 
     @property
+    def is_single_rise(self) -> bool:
+        """Whether its only change is one that the arrival of sources could make too."""
+        is_rise = self.has_arrived == (self.sign > 0 and self.kind is not Kind.SHADOW)
+        return is_rise and len(self.changes) == 1 and self.kind is not Kind.RAIN
+
+    @property
     def is_uneven(self) -> bool:
         is_wide = self.beam_sd > UNEVEN_BEAM_SD or self.scatter_sd > UNEVEN_SCATTER_SD
         return self.kind is Kind.SOURCE and is_wide

@@ -10,7 +10,7 @@ from gammamesh.engine.arrays import Floats, Singles
 from gammamesh.engine.pacing import offer_pause
 from gammamesh.engine.scene.components import Component, Posterior
 from gammamesh.engine.scene.kernels import absorb_steps, compute_gram, multiply_profile
-from gammamesh.engine.scene.priors import ABSENT
+from gammamesh.engine.scene.priors import ABSENT, Kind
 from gammamesh.engine.scene.window import Window
 
 CONVERGED_NATS, CONVERGED_SHARE = 0.1, 0.08
@@ -30,9 +30,12 @@ class SceneFit:
     likelihood times prior, less log|H| / 2, with the rain field at its optimum. `pending_nats`
     is what the step H^-1 g is expected to add. `scores` and `information` are those of further
     steps of the rates, given the scene. `posteriors` has an item for each component.
+    The `removed` components leave only the typical scatter of sources with their rates.
     """
 
-    def __init__(self, window: Window, scene: Sequence[Component]) -> None:
+    def __init__(
+        self, window: Window, scene: Sequence[Component], removed: Sequence[Component] = ()
+    ) -> None:
         offer_pause()
         window.fit_count += 1
         self.window, self.scene = window, list(scene)
@@ -50,6 +53,9 @@ class SceneFit:
         for part in parts:
             term = part.profiles[0], part.rates_cps, part.scatter_variances * part.rates_cps**2
             nats += absorb_steps(information, scores, *term)
+        for part in (component.linearize(window) for component in removed):
+            variances = (window.priors[Kind.SOURCE].scatter_sd * part.rates_cps) ** 2
+            absorb_steps(information, scores, part.profiles[0], 0 * variances, variances)
         for row in range(len(information), len(profiles)):
             multiply_profile(information, profiles[row], self._products[row])
 
@@ -100,6 +106,13 @@ class SceneFit:
         precisions = templates**2 @ self.information[index, index]
         precisions -= ((templates @ leakage.T.astype(templates.dtype)) ** 2).sum(axis=1)
         return templates @ self.scores[index], precisions.clip(1e-12)
+
+    def compute_gram(self, templates: Floats, profile: Floats) -> tuple[Floats, Floats]:
+        """Return the scores of `templates` with the steps `profile`, and their information matrix."""
+        products = np.einsum("b,tbn->tn", profile, self._products)
+        leakage = templates @ (self._whitener @ (self._columns * products[self._rows])).T
+        gram = templates * (profile @ products[: len(profile)]) @ templates.T - leakage @ leakage.T
+        return templates @ (profile @ self.scores), gram
 
 
 def _has_same_scales(one: Component, other: Component) -> bool:

@@ -7,12 +7,14 @@ from typing import NamedTuple
 
 import numpy as np
 from msgspec.structs import replace
+from scipy.spatial.distance import cdist
 
 from gammamesh.engine.arrays import Floats, Point, Singles
 from gammamesh.engine.geometry import Geometry, build_grid
-from gammamesh.engine.scene.components import Component
+from gammamesh.engine.scene.components import Component, build_source
 from gammamesh.engine.scene.detectors import MAX_OUTSIDE_NATS
 from gammamesh.engine.scene.fit import SceneFit
+from gammamesh.engine.scene.mixtures import list_mixtures
 from gammamesh.engine.scene.priors import ABSENT, Kind
 from gammamesh.engine.scene.signatures import PATCH_SDS, RADII_SPACINGS, SOURCE_TERM_COUNT
 from gammamesh.engine.scene.time_axis import MIN_RAMP_S
@@ -39,6 +41,9 @@ MIN_DROP_AGE_S, CERTAIN_DROP_SIGMAS = 40, 10.0
 
 GATE_FACTOR, GATE_NATS = 1.2, 3.0
 """[tuned] A fit may gain this multiple of a template's linearized gain, and this much more."""
+
+MIXTURE_SPACINGS, MIN_MIXTURE_NATS = 3.5, 8.0
+"""[tuned] The sources that replace components lie this close to one, and each gains this much."""
 
 LOG_RADII = np.log([0.55, 1.0, 2.0])
 GROUP_SIZES = np.array([2, 3, 4, 5, 6, 7, 9, 12])
@@ -196,6 +201,30 @@ class Proposer:
             prior_nats = priors[window.axis.find_timing((time_s, time_s))]
             prior_nats -= math.log(self._geometry.slot_count)
         return Proposal(GATE_FACTOR * gains[best] + prior_nats + GATE_NATS, [*fit.scene, component])
+
+    def list_mixtures(self, fit: SceneFit, replaced: list[Component]) -> Iterator[list[Component]]:
+        """Yield ever more sources that arrive with the first of `replaced`, instead of them all."""
+        window, geometry = fit.window, self._geometry
+        points_m = np.array([component.point for component in replaced])
+        cells_m = self._screen[0][: -geometry.slot_count]
+        is_near = cdist(cells_m, points_m).min(axis=1) < MIXTURE_SPACINGS * geometry.spacing_m
+        cells_m = np.vstack([points_m, cells_m[is_near], self._distant_cells_m])
+        costs = np.zeros(len(cells_m))
+        costs[-len(self._distant_cells_m) :] = MAX_OUTSIDE_NATS
+        templates = geometry.compute_responses(cells_m)
+        sizes = templates.max(axis=1) + 1e-300
+        changes = min(component.changes for component in replaced)
+        others = SceneFit(window, [c for c in fit.scene if c not in replaced], replaced)
+        profile = window.axis.get_profiles(changes)[1]
+        scores, gram = others.compute_gram(templates / sizes[:, None], profile)
+        scatter_sd = window.priors[Kind.SOURCE].scatter_sd
+        for rows, levels, gain_nats in list_mixtures(scores, gram, costs):
+            if len(rows) > 1 and gain_nats < MIN_MIXTURE_NATS:
+                return
+            yield [
+                replace(build_source(cells_m[row], level, 0, scatter_sd), changes=changes)
+                for row, level in zip(rows, levels / sizes[rows], strict=True)
+            ]
 
     def _propose_beam(self, fit: SceneFit, peak: Peak) -> list[Proposal]:
         """Add the likeliest wedge through `peak`, from the source that adds most there."""

@@ -32,6 +32,7 @@ from gammamesh.engine.scene.estimates import (
 )
 from gammamesh.engine.scene.fit import SceneFit
 from gammamesh.engine.scene.priors import ABSENT, Kind
+from gammamesh.engine.scene.proposals import NEIGHBOR_SPACINGS
 from gammamesh.engine.scene.search import HYSTERESIS_NATS, ITERATION_COUNT, SUSPECT_NATS, Search
 from gammamesh.engine.scene.seeding import get_key, get_span, list_tracks, seed_components
 from gammamesh.engine.scene.state import SceneState
@@ -135,6 +136,15 @@ class Reconciler:
             self._tracker.restart_stay(track, estimate_source(result, source), span, fit)
             _set_key(result, source, track)
         return True
+
+    def has_left(self, track: Track) -> bool:
+        """Return whether the source of `track` has ended in the scene, with no other in its stead."""
+        scene, reach_m = self._state.scene.components, NEIGHBOR_SPACINGS * self._spacing_m
+        source = next((c for c in scene if c.key == get_key(track)), None)
+        if source is None or source.is_active_source or source.due_s == 0:
+            return False
+        free = [c for c in scene if c.is_active_source and not c.key]
+        return all(math.dist(c.point, source.point) >= reach_m for c in free)
 
     def _has_budget(self) -> bool:
         return self._state.scene.busy_s < self._state.time_s + BURST_FIT_COUNT / FITS_PER_S

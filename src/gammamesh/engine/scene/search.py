@@ -1,8 +1,9 @@
 """Searches for the best scene of one window.
 
 There are two moves. A birth adds the component or change that best explains a residual peak. A
-revision removes some of the scene and repeats births there, which covers death, change of kind,
-split and merge. Both end in a joint fit of all components, and are accepted on `SceneFit.nats`.
+revision removes some of the scene and repeats births there, or places a mixture of sources. That
+covers death, change of kind, split and merge.
+Both end in a joint fit of all components, and are accepted on `SceneFit.nats`.
 """
 
 import itertools
@@ -20,10 +21,12 @@ from gammamesh.engine.scene.proposals import (
     MASKED_PEAK_SIGMAS,
     NEIGHBOR_SPACINGS,
     PEAK_SPACINGS,
+    SCREEN_SPACINGS,
     Peak,
     Proposer,
 )
 from gammamesh.engine.scene.state import Rejection
+from gammamesh.engine.scene.time_axis import MIN_RAMP_S
 from gammamesh.engine.scene.window import Window
 
 MAX_FIT_COUNT = 400
@@ -50,7 +53,7 @@ AGE_MARGIN_NATS, MIN_MARGIN_NATS, RIVAL_MARGIN_NATS = 30.0, 2.0, 20.0
 counts as at least the second for a source, and the third for anything else."""
 
 IDENTITY_SPACINGS = 1.0
-"""[tuned] A rebuilt source inherits a key from within this distance."""
+"""[tuned] A rebuilt source inherits a key from within this distance, unless it is a part of a split."""
 
 SUSPECT_NATS = 6.0
 """[spec] A source that lacks less than this is a suspect."""
@@ -182,7 +185,6 @@ class Search:
     def _revise(self, fit: SceneFit, component: Component) -> SceneFit:
         """Return the best of `fit` and the rivals of `component`, and set when that is due."""
         best, gain, margin = fit, MIN_GAIN_NATS, math.inf
-        others = [c for c in fit.scene if c is not component]
         for scene, excluded_kind, is_absent in self._list_starts(fit, component):
             rivals, bound = self._rebuild(fit, scene, component.point, excluded_kind)
             for rival in rivals:
@@ -190,10 +192,9 @@ class Search:
                     best, gain = rival, rival_gain
                 bound = min(bound, fit.nats - rival.nats)
             margin = min(margin, bound) if is_absent else margin
-        if component.is_active_source:
-            for rival in self._split_source(fit, component, others):
-                if (rival_gain := self._measure_gain(fit, rival)) > gain + MIN_GAIN_NATS:
-                    best, gain = rival, rival_gain
+        for rival in self._fit_mixtures(fit, component):
+            if (rival_gain := self._measure_gain(fit, rival)) > gain + MIN_GAIN_NATS:
+                best, gain = rival, rival_gain
         lead = margin + HYSTERESIS_NATS * bool(component.key)
         lead = max(lead, MIN_MARGIN_NATS if component.is_active_source else RIVAL_MARGIN_NATS)
         lead = min(lead, UNEVEN_MARGIN_NATS if component.is_uneven else AGE_MARGIN_NATS)
@@ -248,24 +249,50 @@ class Search:
             rivals.append(grown)
         return rivals, math.inf
 
-    def _split_source(
-        self, fit: SceneFit, component: Component, others: list[Component]
-    ) -> list[SceneFit]:
-        """Return `others` with one new source and with more, all placed before any is fitted."""
-        base, rivals = (fit_scene(self._window, others, 0)), []
-        for count in range(MAX_SPLIT_COUNT if component.is_uneven else 1):
-            peaks = self._proposer.list_peaks(base, component.point)
-            if (peak := next((peak for peak in peaks if peak.sigmas > 0), None)) is None:
-                break
-            scene = self._proposer.propose_birth(base, peak, Kind.SOURCE).scene
-            rivals.append(fit_scene(self._window, scene, 2 * ITERATION_COUNT, fit.nats))
-            if component.is_uneven and count + 1 < MAX_SPLIT_COUNT:
-                base = fit_scene(self._window, scene, 0)
-        return rivals
+    def _fit_mixtures(self, fit: SceneFit, component: Component) -> Iterator[SceneFit]:
+        """Yield the fits in which other sources replace `component`, and what arrived with it."""
+        if not component.is_single_rise:
+            return
+        edges_s, reach_m = self._window.axis.edges_s, 2 * NEIGHBOR_SPACINGS * self._spacing_m
+
+        def is_coincident(other: Component) -> bool:
+            first, last = edges_s.searchsorted([other.changed_s, component.changed_s], "right")
+            return abs(other.changed_s - component.changed_s) <= MIN_RAMP_S or abs(first - last) < 2
+
+        distances_m = {
+            other: math.dist(other.point, component.point)
+            for other in fit.scene
+            if other.is_single_rise and is_coincident(other)
+        }
+        replaced = [c for c in distances_m if distances_m[c] < reach_m and c.anchor is None]
+        if component not in replaced:
+            return
+        replaced = sorted(replaced, key=distances_m.__getitem__)[: MAX_REBUILT_COUNT + 1]
+        others = [c for c in fit.scene if c not in replaced]
+        mixtures = self._proposer.list_mixtures(fit, replaced)
+        max_count = min(len(replaced) + MAX_SPLIT_COUNT - 1, MAX_COMPONENT_COUNT - len(others))
+        for sources in list(itertools.islice(mixtures, max(max_count, 0)))[-MAX_SPLIT_COUNT:]:
+            if not self._is_unchanged(replaced, sources):
+                yield fit_scene(self._window, others + sources, 2 * ITERATION_COUNT, fit.nats)
+
+    def _is_unchanged(self, old: list[Component], new: list[Component]) -> bool:
+        """Return whether a fit of the sources `new` would end at `old`."""
+        reach_m = SCREEN_SPACINGS * self._spacing_m
+        return len(old) == len(new) and all(
+            one.kind is Kind.SOURCE
+            and not one.is_uneven
+            and any(
+                one.changes == other.changes and math.dist(one.point, other.point) < reach_m
+                for other in new
+            )
+            for one in old
+        )
 
     def _inherit_keys(self, old: list[Component], new: list[Component]) -> list[Component]:
         """Give each key that `new` lacks to the nearest source without one."""
         new, keys = list(new), {c.key for c in new}
+        is_split = sum(c.is_active_source for c in new) > sum(c.is_active_source for c in old)
+        reach = NEIGHBOR_SPACINGS if is_split else IDENTITY_SPACINGS
         pairs = sorted(
             (math.dist(lost.point, other.point), lost.key, index)
             for lost in old
@@ -280,7 +307,7 @@ class Search:
         )
         for distance_m, key, index in pairs:
             is_free = not new[index].key and key not in keys
-            if is_free and distance_m < IDENTITY_SPACINGS * self._spacing_m:
+            if is_free and distance_m < reach * self._spacing_m:
                 new[index] = replace(new[index], key=key)
                 keys.add(key)
         return new
