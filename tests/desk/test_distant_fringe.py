@@ -42,14 +42,7 @@ def replay_arrival_in_outage(seed, source_region):
     return network.process_counts(START_S, counts[START_S:])
 
 
-NOT_RELAYED = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-distant-fringe-not-merged.md"
-)
-
-
-@pytest.mark.parametrize(
-    "source_region", [1, pytest.param(0, marks=NOT_RELAYED)], ids=["two borders", "three borders"]
-)
+@pytest.mark.parametrize("source_region", [1, 0], ids=["two borders", "three borders"])
 def test_a_fringe_beyond_a_silent_region_is_no_second_incident(clock, source_region):
     states = []
     for seed in (0, 2):

@@ -5,6 +5,7 @@ import numpy as np
 from gammamesh.engine.monitor import RegionMonitor, calibrate_region
 from gammamesh.engine.pairs import _integrate_pairs
 from gammamesh.engine.pulse_search import _decode_pulses, _score_blocks
+from gammamesh.engine.scene.mixtures import _find_best_pair
 from gammamesh.model.config.detection import DetectionConfig
 from gammamesh.model.site import DetectorSpec, RegionLayout
 
@@ -24,5 +25,6 @@ def compile_kernels() -> None:
     monitor.add_readings(*np.array([[0], [100], [30]]))
     monitor.advance(len(counts) - 1)
     _integrate_pairs(np.eye(1), np.ones(1))  # only a faint rise in dry weather reaches it
+    _find_best_pair(np.ones(1), np.eye(1), np.ones((1, 0)), np.ones(1))  # only a revision does
     _score_blocks(np.zeros((1, 1)))  # only the long-term comparison reaches these
     _decode_pulses(np.zeros(1))

@@ -266,7 +266,7 @@ class Component(Struct, frozen=True, eq=False, kw_only=True, omit_defaults=True)
         would gain by being classified as a source.
         """
         is_arrival = index == 0 and self.has_arrived
-        others = scene if is_arrival else []
+        others = [*window.frozen, *scene] if is_arrival else []
         anchors = [other for other in others if other.kind is Kind.SOURCE]
         if self.kind is Kind.SOURCE:
             anchors = [c for c in anchors if c.log_levels.max() > self.log_levels.max()]

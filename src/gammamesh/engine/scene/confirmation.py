@@ -5,6 +5,7 @@ import math
 import numpy as np
 
 from gammamesh.engine.arrays import Floats
+from gammamesh.engine.association import BORDER_REACH
 from gammamesh.engine.changes import ChangeKind
 from gammamesh.engine.geometry import Geometry
 from gammamesh.engine.identity import SAME_SOURCE_REACH
@@ -112,6 +113,19 @@ class Confirmation:
             for start_s, _ in other.changes
         )
         return is_coincident or len(source.changes) > 1 or self.is_overlapped(fit, source)
+
+    def is_foreign(self, fit: SceneFit, source: Component) -> bool:
+        """Return whether `source` is outside the region, and beside a neighbor's reported source.
+
+        That neighbor reads all sides of both, so it is the one to tell them apart.
+        """
+        spacing_m = self._geometry.spacing_m
+        return self._geometry.get_distance_outside_m(
+            source.point
+        ) > BORDER_REACH * spacing_m and any(
+            other.anchor and math.dist(other.point, source.point) < NEIGHBOR_SPACINGS * spacing_m
+            for other in fit.scene
+        )
 
     def is_overlapped(self, fit: SceneFit, source: Component) -> bool:
         """Return whether other sources add, or have added, MASKING_SHARE of its highest rates."""

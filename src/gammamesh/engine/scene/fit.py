@@ -1,5 +1,6 @@
 """The joint fit of a scene's components: Gauss-Newton steps on one Laplace integral."""
 
+import copy
 import itertools
 from collections.abc import Sequence
 
@@ -8,7 +9,7 @@ from scipy.linalg import lapack
 
 from gammamesh.engine.arrays import Floats, Singles
 from gammamesh.engine.pacing import offer_pause
-from gammamesh.engine.scene.components import Component, Posterior
+from gammamesh.engine.scene.components import Component, Linearization, Posterior
 from gammamesh.engine.scene.kernels import absorb_steps, compute_gram, multiply_profile
 from gammamesh.engine.scene.priors import ABSENT, Kind
 from gammamesh.engine.scene.window import Window
@@ -37,7 +38,8 @@ class SceneFit:
         self, window: Window, scene: Sequence[Component], removed: Sequence[Component] = ()
     ) -> None:
         offer_pause()
-        window.fit_count += 1
+        window.work.fit_count += 1
+        window.work.component_count += len(scene)
         self.window, self.scene = window, list(scene)
         parts = [component.linearize(window) for component in scene]
         profiles = np.vstack([window.profiles, *(part.profiles for part in parts)])
@@ -51,8 +53,7 @@ class SceneFit:
         information[:], scores = window.information, window.scores.copy()
         nats = sum(part.nats for part in parts) - 0.5 * np.log(window.variances).sum()
         for part in parts:
-            term = part.profiles[0], part.rates_cps, part.scatter_variances * part.rates_cps**2
-            nats += absorb_steps(information, scores, *term)
+            nats += _absorb_component(information, scores, part)
         for part in (component.linearize(window) for component in removed):
             variances = (window.priors[Kind.SOURCE].scatter_sd * part.rates_cps) ** 2
             absorb_steps(information, scores, part.profiles[0], 0 * variances, variances)
@@ -97,6 +98,18 @@ class SceneFit:
             for component, posterior in zip(self._retimed, self.posteriors, strict=True)
         ]
 
+    def freeze_components(self, frozen: list[Component]) -> "SceneFit":
+        """Return the fit of the other components, in a window that holds `frozen` as they are."""
+        if not frozen:
+            return self
+        window = copy.copy(self.window)
+        window.information, window.scores = window.information.copy(), window.scores.copy()
+        window.frozen = frozen
+        for component, posterior in zip(self.scene, self.posteriors, strict=True):
+            if component in frozen:
+                _absorb_component(window.information, window.scores, posterior.linearization)
+        return SceneFit(window, [c for c in self.scene if c not in frozen])
+
     def project_templates(self, templates: Floats | Singles, index: int) -> tuple[Floats, Floats]:
         """Return the score and the information of each of `templates` as a step at bin `index`.
 
@@ -108,11 +121,16 @@ class SceneFit:
         return templates @ self.scores[index], precisions.clip(1e-12)
 
     def compute_gram(self, templates: Floats, profile: Floats) -> tuple[Floats, Floats]:
-        """Return the scores of `templates` with the steps `profile`, and their information matrix."""
+        """Return the scores of `templates` with the steps `profile`, and their information."""
         products = np.einsum("b,tbn->tn", profile, self._products)
         leakage = templates @ (self._whitener @ (self._columns * products[self._rows])).T
         gram = templates * (profile @ products[: len(profile)]) @ templates.T - leakage @ leakage.T
         return templates @ (profile @ self.scores), gram
+
+
+def _absorb_component(information: Floats, scores: Floats, part: Linearization) -> float:
+    variances = part.scatter_variances * part.rates_cps**2
+    return absorb_steps(information, scores, part.profiles[0], part.rates_cps, variances)
 
 
 def _has_same_scales(one: Component, other: Component) -> bool:

@@ -33,7 +33,13 @@ from gammamesh.engine.scene.estimates import (
 from gammamesh.engine.scene.fit import SceneFit
 from gammamesh.engine.scene.priors import ABSENT, Kind
 from gammamesh.engine.scene.proposals import NEIGHBOR_SPACINGS
-from gammamesh.engine.scene.search import HYSTERESIS_NATS, ITERATION_COUNT, SUSPECT_NATS, Search
+from gammamesh.engine.scene.search import (
+    HYSTERESIS_NATS,
+    ITERATION_COUNT,
+    MAX_FIT_COUNT,
+    SUSPECT_NATS,
+    Search,
+)
 from gammamesh.engine.scene.seeding import get_key, get_span, list_tracks, seed_components
 from gammamesh.engine.scene.state import SceneState
 from gammamesh.engine.scene.suspects import update_items
@@ -51,6 +57,9 @@ URGENT_SIGMAS, URGENT_INTERVAL_S = 4.5, 4
 
 FITS_PER_S, BURST_FIT_COUNT = 8, 1000
 """[spec] The reviews make this many fits on average, and get at most this far ahead of that."""
+
+RESERVED_FIT_COUNT = 200
+"""[spec] Revisions leave this many of those to the births and the estimates, which cannot wait."""
 
 MIN_RISE_RATIO = 1.2
 """[physics] Traffic changes the mean of a source by less."""
@@ -93,7 +102,7 @@ class Reconciler:
         state, changes = self._state, self._list_recent_changes()
         if changes and state.time_s < state.scene.due_s and self._reviewed == self._list_stays():
             return False
-        if changes and not self._has_budget():
+        if changes and self._count_spare_fits() <= 0:
             state.scene.due_s = state.time_s + URGENT_INTERVAL_S
             return False
         self._tracker.forget_joint_estimates()
@@ -122,7 +131,7 @@ class Reconciler:
         If so, and it had arrived by then, the background model learns its excess anew.
         """
         tracks, key = list_tracks(self._state), get_key(track)
-        if not self._has_budget():
+        if self._count_spare_fits() <= 0:
             return False
         if key not in tracks or fit.end_s - span[1] < MIN_AGE_S or track.estimate.saturated:
             return False
@@ -138,16 +147,15 @@ class Reconciler:
         return True
 
     def has_left(self, track: Track) -> bool:
-        """Return whether the source of `track` has ended in the scene, with no other in its stead."""
+        """Return whether the source of `track` has ended in the scene, and none stands near it."""
         scene, reach_m = self._state.scene.components, NEIGHBOR_SPACINGS * self._spacing_m
         source = next((c for c in scene if c.key == get_key(track)), None)
         if source is None or source.is_active_source or source.due_s == 0:
             return False
-        free = [c for c in scene if c.is_active_source and not c.key]
-        return all(math.dist(c.point, source.point) >= reach_m for c in free)
+        return all(math.dist(c.point, source.point) >= reach_m for c in scene if c.is_active_source)
 
-    def _has_budget(self) -> bool:
-        return self._state.scene.busy_s < self._state.time_s + BURST_FIT_COUNT / FITS_PER_S
+    def _count_spare_fits(self) -> float:
+        return BURST_FIT_COUNT - FITS_PER_S * max(self._state.scene.busy_s - self._state.time_s, 0)
 
     def _list_recent_changes(self) -> list[Change]:
         """Return the accepted changes that can still hide a source from the classifier."""
@@ -224,14 +232,16 @@ class Reconciler:
         window = build_window(
             tables.geometry, tables.priors, self._history, fit, scene, has_core=has_core
         )
-        search = Search(window, tables.proposer, stored.rejections, self._list_fixed_keys(tracks))
+        max_fit_count = min(self._count_spare_fits() - RESERVED_FIT_COUNT, MAX_FIT_COUNT)
+        fixed_keys = self._list_fixed_keys(tracks)
+        search = Search(window, tables.proposer, stored.rejections, fixed_keys, max_fit_count)
         is_seeded = has_core or any(component.due_s == 0 for component in scene)
         result = search.improve_scene(scene, ITERATION_COUNT if is_seeded else 1)
         if result.nats == ABSENT:
             result.scene, search.is_complete = [], False
         stored.components, stored.rejections = result.scene, search.rejections
-        self.fit_count += window.fit_count
-        stored.busy_s = max(stored.busy_s, fit.end_s) + window.fit_count / FITS_PER_S
+        self.fit_count += window.work.fit_count
+        stored.busy_s = max(stored.busy_s, fit.end_s) + window.work.fit_count / FITS_PER_S
         return search, result
 
     def _list_fixed_keys(self, tracks: dict[int, Track]) -> set[int]:
@@ -274,7 +284,8 @@ class Reconciler:
             reach = SAME_SOURCE_REACH if is_fitted else PARAMETERS.separation_spacings
             if distance_m < reach * self._spacing_m:
                 return not is_fitted and self._report_rise(track, joint, start, fit)
-        if not (is_cause or self._confirmation.is_masked(result, source)):
+        is_hidden = self._confirmation.is_masked(result, source)
+        if not (is_cause or (is_hidden and not self._confirmation.is_foreign(result, source))):
             return False
         track = self._tracker.add_joint_track(integrate_source(result, source), start, fit)
         kept[get_key(track)] = track

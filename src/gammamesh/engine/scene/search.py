@@ -39,6 +39,10 @@ and sources without a key, are revised beyond that count."""
 MAX_COMPONENT_COUNT = 24
 """[spec] Bounds the cost of a fit, and the size of a checkpoint."""
 
+LOCAL_SPACINGS, LOCAL_SHARE = 4.0, 0.02
+"""[tuned] A move refits the components within this distance, and those that add this share of the
+background at its center."""
+
 MAX_REBUILT_COUNT, MAX_SPLIT_COUNT = 3, 3
 """[tuned] The most neighbors that a revision rebuilds, and the most parts of a split source."""
 
@@ -53,7 +57,7 @@ AGE_MARGIN_NATS, MIN_MARGIN_NATS, RIVAL_MARGIN_NATS = 30.0, 2.0, 20.0
 counts as at least the second for a source, and the third for anything else."""
 
 IDENTITY_SPACINGS = 1.0
-"""[tuned] A rebuilt source inherits a key from within this distance, unless it is a part of a split."""
+"""[tuned] A rebuilt source inherits a key from within this distance, or farther in a split."""
 
 SUSPECT_NATS = 6.0
 """[spec] A source that lacks less than this is a suspect."""
@@ -69,6 +73,7 @@ RETRY_S, MAX_RETRY_NATS = 32, 20.0
 class Search:
     """One review of `window`. Sources with `fixed_keys` cannot be removed.
 
+    No revision starts after `max_fit_count` fits.
     Afterwards, `peak_sigmas` is the z of the highest rise that the scene leaves unexplained, and
     `is_complete` is whether the births came to an end, so that the scene describes the counts.
     """
@@ -79,7 +84,9 @@ class Search:
         proposer: Proposer,
         rejections: list[Rejection],
         fixed_keys: Collection[int],
+        max_fit_count: float = MAX_FIT_COUNT,
     ) -> None:
+        self._max_fit_count = max_fit_count
         self._window, self._proposer, self._fixed_keys = window, proposer, fixed_keys
         self._time_s, self._spacing_m = window.axis.end_s, window.detectors.spacing_m
         self.rejections = [item for item in rejections if item.until_s > self._time_s]
@@ -90,60 +97,82 @@ class Search:
         fit = fit_scene(self._window, scene, iteration_count)
         for _ in range(MAX_BIRTH_COUNT):
             self.peak_sigmas = 0.0
-            grown = self._add_best_birth(fit)
-            if grown is None or not self._measure_gain(fit, grown) > 0:
+            grown = self._explain_peak(fit)
+            if grown is None:
                 self.is_complete = True
                 break
-            fit = self._accept_fit(fit, grown)
-            if self._window.fit_count > MAX_FIT_COUNT:
+            fit = grown
+            if self._window.work.fit_count > MAX_FIT_COUNT:
                 break
         for count in range(2 * MAX_BIRTH_COUNT if self.is_complete else 0):
             due = [c for c in fit.scene if c.due_s <= self._time_s]
             new = [c for c in due if c.due_s == 0 or (c.is_active_source and not c.key)]
             if (
                 not (new or (due and count < MAX_REVISION_COUNT))
-                or self._window.fit_count > MAX_FIT_COUNT
+                or self._window.work.fit_count > self._max_fit_count
             ):
                 break
             fit = self._revise(fit, min(new or due, key=lambda c: c.due_s))
         return fit
 
+    def _localize(self, fit: SceneFit, center: Point) -> SceneFit:
+        """Return `fit` with the components frozen that a move at `center` cannot affect."""
+        detectors = self._window.detectors
+        slot = detectors.find_nearest_slot(center)
+        return fit.freeze_components(
+            [
+                c
+                for c, posterior in zip(fit.scene, fit.posteriors, strict=True)
+                if math.dist(c.point, center) > LOCAL_SPACINGS * self._spacing_m
+                and math.exp(c.log_levels.max()) * abs(posterior.linearization.rates_cps[slot])
+                < LOCAL_SHARE * detectors.levels_cps[slot]
+            ]
+        )
+
+    def _accept_move(self, fit: SceneFit, local: SceneFit, rival: SceneFit) -> SceneFit | None:
+        """Return `fit` with the scene of `rival` in place of that of `local`, if that gains."""
+        if local is not fit:
+            rival = SceneFit(self._window, [*local.window.frozen, *rival.scene])
+        return self._accept_fit(fit, rival) if self._measure_gain(fit, rival) > 0 else None
+
+    def _explain_peak(self, fit: SceneFit) -> SceneFit | None:
+        """Return `fit` after the birth at the highest peak that has one which gains."""
+        for peak in itertools.islice(self._proposer.list_peaks(fit, None), PEAK_COUNT):
+            self.peak_sigmas = max(self.peak_sigmas, peak.sigmas)
+            if self._is_rejected(peak):
+                continue
+            local = self._localize(fit, peak.point)
+            best, source = self._fit_births(local, peak, None, 0.0, is_new=True)
+            if best and best.nats > local.nats and (grown := self._accept_move(fit, local, best)):
+                return grown
+            self._reject_peak(peak, local, best, source)
+        return None
+
     def _add_best_birth(
-        self,
-        fit: SceneFit,
-        center: Point | None = None,
-        excluded_kind: Kind | None = None,
-        min_gain: float = 0.0,
+        self, fit: SceneFit, center: Point, excluded_kind: Kind | None, min_gain: float
     ) -> SceneFit | None:
-        """Return the best fitted birth that may gain `min_gain`, anywhere or near `center`."""
+        """Return the best fitted birth near `center` that may gain `min_gain`."""
         best = None
         for peak in itertools.islice(self._proposer.list_peaks(fit, center), PEAK_COUNT):
-            if center is None:
-                self.peak_sigmas = max(self.peak_sigmas, peak.sigmas)
-                if self._is_rejected(peak):
-                    continue
-            local, source = self._fit_births(
-                fit, peak, excluded_kind, min_gain, is_new=center is None
-            )
-            if local is not None and (best is None or local.nats > best.nats):
-                best = local
-            if local is not None and local.nats > fit.nats:
+            grown = self._fit_births(fit, peak, excluded_kind, min_gain, is_new=False)[0]
+            if grown is not None and (best is None or grown.nats > best.nats):
+                best = grown
+            if grown is not None and grown.nats > fit.nats:
                 break
-            if center is None:
-                self._reject_peak(peak, fit, local, source)
         return best
 
     def _reject_peak(
         self, peak: Peak, fit: SceneFit, best: SceneFit | None, source: SceneFit | None
     ) -> None:
         """Record that `best` was the best fit of `peak`, and `source` that with a source."""
-        lacking_nats = fit.nats - best.nats if best else SUSPECT_NATS
+        lacking_nats = abs(fit.nats - best.nats) if best else SUSPECT_NATS
         squares = peak.sigmas**2 + min(lacking_nats, MAX_RETRY_NATS)
         sigmas = math.copysign(math.sqrt(squares), peak.sigmas)
         is_close = source is not None and source.nats > fit.nats - SUSPECT_NATS
         time_s = self._window.axis.edges_s[peak.bin_index]
-        is_onset = any(c.is_active_source and c.changed_s == time_s for c in fit.scene)
-        is_even = all(c.scatter_sd <= UNEVEN_SCATTER_SD for c in fit.scene if c.is_active_source)
+        sources = [c for c in (*fit.window.frozen, *fit.scene) if c.is_active_source]
+        is_onset = any(c.changed_s == time_s for c in sources)
+        is_even = all(c.scatter_sd <= UNEVEN_SCATTER_SD for c in sources)
         min_sigmas = MASKED_PEAK_SIGMAS if is_onset and is_even else SUSPECT_SIGMAS
         suspect = source.scene[-1] if source and is_close and peak.sigmas > min_sigmas else None
         self.rejections = [item for item in self.rejections if not self._is_same(peak, item)]
@@ -166,8 +195,9 @@ class Search:
         for gain, scene in self._proposer.list_proposals(fit, peak, excluded_kind):
             is_source = len(scene) > len(fit.scene) and scene[-1].is_active_source
             target_nats = best_nats - SUSPECT_NATS * (is_new and is_source)
-            if fit.nats + gain > target_nats and len(scene) <= MAX_COMPONENT_COUNT:
-                fitted = fit_scene(self._window, scene, ITERATION_COUNT, target_nats)
+            has_room = len(scene) + len(fit.window.frozen) <= MAX_COMPONENT_COUNT
+            if fit.nats + gain > target_nats and has_room:
+                fitted = fit_scene(fit.window, scene, ITERATION_COUNT, target_nats)
                 best = fitted if best is None or fitted.nats > best.nats else best
                 source, best_nats = fitted if is_source else source, max(best_nats, best.nats)
         return best, source
@@ -182,8 +212,9 @@ class Search:
             for item in self.rejections
         )
 
-    def _revise(self, fit: SceneFit, component: Component) -> SceneFit:
-        """Return the best of `fit` and the rivals of `component`, and set when that is due."""
+    def _revise(self, whole: SceneFit, component: Component) -> SceneFit:
+        """Return the best of `whole` and the rivals of `component`, and set when that is due."""
+        fit = self._localize(whole, component.point)
         best, gain, margin = fit, MIN_GAIN_NATS, math.inf
         for scene, excluded_kind, is_absent in self._list_starts(fit, component):
             rivals, bound = self._rebuild(fit, scene, component.point, excluded_kind)
@@ -201,10 +232,10 @@ class Search:
         delay_s = (self._time_s - component.changed_s) * lead / AGE_MARGIN_NATS
         due_s = self._time_s + max(math.ceil(delay_s), 1)
         revised = replace(component, due_s=due_s, margin_nats=min(margin, AGE_MARGIN_NATS))
-        if best is not fit:
-            return self._accept_fit(fit, best)
-        fit.scene = [revised if c is component else c for c in fit.scene]
-        return fit
+        if best is not fit and (accepted := self._accept_move(whole, fit, best)):
+            return accepted
+        whole.scene = [revised if c is component else c for c in whole.scene]
+        return whole
 
     def _list_starts(
         self, fit: SceneFit, component: Component
@@ -219,13 +250,13 @@ class Search:
         )
         if component.key not in self._fixed_keys:
             yield others, component.kind, True
-        distant = [c for c in others if math.dist(c.point, component.point) > reach_m]
-        if 0 < len(others) - len(distant) <= MAX_REBUILT_COUNT:
-            yield distant, None, False
+        kept = [c for c in fit.scene if c.anchor or math.dist(c.point, component.point) > reach_m]
+        if 1 < len(fit.scene) - len(kept) + bool(component.anchor) <= MAX_REBUILT_COUNT + 1:
+            yield kept, None, False
         changes, log_levels = component.changes, component.log_levels
         for index in range(1, len(changes)):
-            kept = changes[:index] + changes[index + 1 :]
-            joined = replace(component, changes=kept, log_levels=np.delete(log_levels, index + 1))
+            fewer = changes[:index] + changes[index + 1 :]
+            joined = replace(component, changes=fewer, log_levels=np.delete(log_levels, index + 1))
             is_end = index + 1 == len(changes) and log_levels[-1] == ABSENT
             yield [*others, replace(joined, due_s=0)], None, is_end
         if len(changes) > 1 and log_levels[-1] > ABSENT:
@@ -239,7 +270,7 @@ class Search:
 
         It gets one more birth than it has fewer changes than `fit`.
         """
-        rivals = [(fit_scene(self._window, scene, ITERATION_COUNT // 2))]
+        rivals = [fit_scene(fit.window, scene, ITERATION_COUNT // 2)]
         removed_count = sum(len(c.changes) for c in fit.scene) - sum(len(c.changes) for c in scene)
         for remaining_count in range(removed_count + 1, 0, -1):
             min_gain = max(fit.nats - rivals[-1].nats - MARGIN_LIMIT_NATS, 0) / remaining_count
@@ -253,7 +284,7 @@ class Search:
         """Yield the fits in which other sources replace `component`, and what arrived with it."""
         if not component.is_single_rise:
             return
-        edges_s, reach_m = self._window.axis.edges_s, 2 * NEIGHBOR_SPACINGS * self._spacing_m
+        edges_s = self._window.axis.edges_s
 
         def is_coincident(other: Component) -> bool:
             first, last = edges_s.searchsorted([other.changed_s, component.changed_s], "right")
@@ -264,16 +295,19 @@ class Search:
             for other in fit.scene
             if other.is_single_rise and is_coincident(other)
         }
-        replaced = [c for c in distances_m if distances_m[c] < reach_m and c.anchor is None]
+        replaced = [c for c in distances_m if c.anchor is None]
         if component not in replaced:
             return
         replaced = sorted(replaced, key=distances_m.__getitem__)[: MAX_REBUILT_COUNT + 1]
         others = [c for c in fit.scene if c not in replaced]
         mixtures = self._proposer.list_mixtures(fit, replaced)
-        max_count = min(len(replaced) + MAX_SPLIT_COUNT - 1, MAX_COMPONENT_COUNT - len(others))
+        max_count = min(
+            len(replaced) + MAX_SPLIT_COUNT - 1,
+            MAX_COMPONENT_COUNT - len(others) - len(fit.window.frozen),
+        )
         for sources in list(itertools.islice(mixtures, max(max_count, 0)))[-MAX_SPLIT_COUNT:]:
             if not self._is_unchanged(replaced, sources):
-                yield fit_scene(self._window, others + sources, 2 * ITERATION_COUNT, fit.nats)
+                yield fit_scene(fit.window, others + sources, 2 * ITERATION_COUNT, fit.nats)
 
     def _is_unchanged(self, old: list[Component], new: list[Component]) -> bool:
         """Return whether a fit of the sources `new` would end at `old`."""

@@ -79,7 +79,7 @@ def seed_components(
         scene.append(replace(build_source(point, strength_cps, onset_s, scatter_sd), key=key))
     reported = {i.track: i.report for i in state.incidents if i.report and not i.record}
     for index, component in enumerate(scene):
-        report = reported.get(tracks.get(component.key))
+        report = reported.get(tracks[component.key]) if component.key else None
         scene[index] = replace(component, anchor=_build_anchor(report) if report else None)
     return scene
 

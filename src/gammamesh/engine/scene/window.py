@@ -6,7 +6,8 @@ departures from that mean are shared by the slots, so they are parameters of eve
 mean rain's time course is a plug-in estimate.
 """
 
-from typing import NamedTuple
+from dataclasses import dataclass
+from typing import TYPE_CHECKING, NamedTuple
 
 import numpy as np
 
@@ -16,6 +17,9 @@ from gammamesh.engine.scene.detectors import MAX_LEVEL_RATIO, Detectors
 from gammamesh.engine.scene.kernels import absorb_steps, compute_step_information
 from gammamesh.engine.scene.priors import Priors
 from gammamesh.engine.scene.time_axis import TimeAxis
+
+if TYPE_CHECKING:
+    from gammamesh.engine.scene.components import Component
 
 LEVEL_SD, LEVEL_OUTLIER_SIGMAS = 0.25, 2.5
 """[physics] The spread of the levels in a region. It widens to hold each within these sigmas."""
@@ -57,13 +61,21 @@ class Readings(NamedTuple):
     variances: Floats | float = 0.0
 
 
+@dataclass
+class Work:
+    """The fits of a window and of its copies. `component_count` is summed over them."""
+
+    fit_count: int = 0
+    component_count: int = 0
+
+
 class Window:
     """`information` and `scores` are those of `kernels`, given the background alone.
 
     The first bin holds the rates before all changes. `excess_cps` [bins, slots] is what the scene
     adds, and sets only the variances and the mean rain. Parameter p of the rain field has the steps
-    `profiles[rows[p]]` x `columns[p]`, and the prior N(0, `variances[p]`). `fit_count` is the
-    number of fits that have used the window.
+    `profiles[rows[p]]` x `columns[p]`, and the prior N(0, `variances[p]`). The information
+    and the scores are given the `frozen` components too, if there are any.
     """
 
     def __init__(
@@ -74,7 +86,9 @@ class Window:
         readings: Readings,
         excess_cps: Floats,
     ) -> None:
-        self.detectors, self.priors, self.axis, self.fit_count = detectors, priors, axis, 0
+        self.detectors, self.priors, self.axis = detectors, priors, axis
+        self.frozen: list[Component] = []
+        self.work = Work()
         self.readings = readings = readings._replace(
             exposures_s=readings.exposures_s * detectors.is_used
         )
