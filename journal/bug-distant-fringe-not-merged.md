@@ -17,4 +17,4 @@ could return an ended source to each other indefinitely. A fix needs one of thos
 That removed 4 of 6 ghosts on 8 sites, and passes the test's two. The other 2 were never handed over. It was not kept: in an ordinary handover,
 the new owner's decision can arrive second. Two sources 70 m apart then became one incident in that order, and stayed two in the other, and a desk cannot undo a merge.
 
-**Test.** `tests/desk/test_distant_fringe.py`. Three borders are an expected failure, and two are the control.
+**Test.** `tests/desk/test_distant_fringe.py`. Since [the scene](scene-fit.md), its two sites pass with three borders too, but the cause stands.

@@ -80,11 +80,9 @@ The others are one case each in `test_motion.py`, `test_parked_source.py` and `t
 
 ## Still open
 
-- **A standing source that is taken as moving after an outage** can be listed again after its end, under the same id, as a `past_source` for 2 s.
-  That was seen once, on seed 0 of `tests/region/test_adopted_incident.py`, and depends on timing. The backfill's standing track is probably not merged with the moving one.
-  The source is taken as moving on 2 of the seeds 0 to 7 (0.4.0: none), and then ends 26 and 30 s after it has left, not 1 s. On seed 3 the track was 5 cps and 45 m off
-  when the change test ran, against a true 40 cps. `follow_drift` then preferred a path by 22 nats. The guess is that only a path reaches the true position from that
-  estimate. `experiments/scene_takeover.patch` fits such a track again before the change test.
+- **A standing source was taken as moving after an outage** on 2 of the seeds 0 to 7 of `tests/region/test_adopted_incident.py` (0.4.0: none). On seed 3 the
+  track was 5 cps and 45 m off when the change test ran, against a true 40 cps, and `follow_drift` then preferred a path by 22 nats. [The scene](scene-fit.md) now fits
+  such a track again before the change test, and both seeds pass.
 - **A mover with a wrong path** leaves a residual that passes for a standing source, mostly beyond a border or beside a second mover.
 - **A listed threat can be lost** where 0.4.0 holds it: `working-port` seeds 4250002 and 4250005 (grid, fixed), and 4250004 and 4250014 (harbor, composed). The cause was not traced.
 - **A faint mover and a target within 40 m** can share one track. The search has no move that splits a path.

@@ -63,8 +63,24 @@ class Suspicions:
             # An onset before the verified time can no longer be tested, so its evidence must lapse.
             hold_s = MIN_HOLD_S if onset[0] >= fit.edges_s[0] else PARAMETERS.slow_deadline_s
             is_due = last_s + hold_s <= self._state.time_s
-            if is_due and self._verifier.is_excluded(fit, point, onset):
+            if is_due and (
+                self._is_misfit(point, onset) or self._verifier.is_excluded(fit, point, onset)
+            ):
                 self._end(incident)
+
+    def _is_misfit(self, point: Point, onset: Span) -> bool:
+        """Return whether a standing source near `point` arrived within `onset`.
+
+        Evidence that has lapsed there was an error of that source's first estimates.
+        """
+        return any(
+            change.kind is ChangeKind.SOURCE
+            and change.end is None
+            and math.dist(change.point, point) < self._reach_m
+            and change.start[0] <= onset[1]
+            and onset[0] <= change.start[1]
+            for change in self._state.changes.values()
+        )
 
     def apply_decision(self, decision: Decision) -> None:
         """Hold what the logged `decision` suspects, and drop what its leader has since excluded."""

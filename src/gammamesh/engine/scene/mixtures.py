@@ -31,8 +31,11 @@ def list_mixtures(scores: Floats, gram: Floats, costs: Floats) -> Iterator[Mixtu
     Levels a have the log likelihood a' `scores` - a' `gram` a / 2. A template costs `costs` nats.
     """
 
+    def fit_levels(rows: list[int]) -> Floats:
+        return np.asarray(np.linalg.solve(gram[np.ix_(rows, rows)], scores[rows]))
+
     def evaluate_rows(rows: list[int]) -> float:
-        levels = np.linalg.solve(gram[np.ix_(rows, rows)], scores[rows])
+        levels = fit_levels(rows)
         return levels @ scores[rows] / 2 - costs[rows].sum() if levels.min() > 0 else -np.inf
 
     def add_pair(rows: list[int]) -> list[int]:
@@ -45,8 +48,7 @@ def list_mixtures(scores: Floats, gram: Floats, costs: Floats) -> Iterator[Mixtu
     gains = scores.clip(0) ** 2 / gram.diagonal().clip(1e-12) / 2 - costs
     rows, previous_nats = [int(gains.argmax())], 0.0
     while gains.max() > 0 and (nats := evaluate_rows(rows)) > previous_nats:
-        levels = np.linalg.solve(gram[np.ix_(rows, rows)], scores[rows])
-        yield Mixture(rows, levels, nats - previous_nats)
+        yield Mixture(rows, fit_levels(rows), nats - previous_nats)
         count, previous_nats = len(rows), nats
         grown = [add_pair(list(kept)) for kept in itertools.combinations(rows, count - 1)]
         rows = max([rows, *(item for item in grown if len(item) > count)], key=evaluate_rows)
