@@ -232,10 +232,16 @@ class Search:
         delay_s = (self._time_s - component.changed_s) * lead / AGE_MARGIN_NATS
         due_s = self._time_s + max(math.ceil(delay_s), 1)
         revised = replace(component, due_s=due_s, margin_nats=min(margin, AGE_MARGIN_NATS))
-        if best is not fit and (accepted := self._accept_move(whole, fit, best)):
-            return accepted
         whole.scene = [revised if c is component else c for c in whole.scene]
-        return whole
+        if best is fit:
+            return whole
+        if matches := self._match_components(fit.scene, best.scene):  # only a better optimum
+            for index, match in enumerate(matches):
+                old = revised if match is component else match
+                best.scene[index] = replace(
+                    best.scene[index], due_s=old.due_s, margin_nats=old.margin_nats
+                )
+        return self._accept_move(whole, fit, best) or whole
 
     def _list_starts(
         self, fit: SceneFit, component: Component
@@ -306,21 +312,21 @@ class Search:
             MAX_COMPONENT_COUNT - len(others) - len(fit.window.frozen),
         )
         for sources in list(itertools.islice(mixtures, max(max_count, 0)))[-MAX_SPLIT_COUNT:]:
-            if not self._is_unchanged(replaced, sources):
+            if component.is_uneven or not self._match_components(replaced, sources):
                 yield fit_scene(fit.window, others + sources, 2 * ITERATION_COUNT, fit.nats)
 
-    def _is_unchanged(self, old: list[Component], new: list[Component]) -> bool:
-        """Return whether a fit of the sources `new` would end at `old`."""
+    def _match_components(self, old: list[Component], new: list[Component]) -> list[Component]:
+        """Return the item of `old` for each of `new`, or none if they differ in more than a fit."""
         reach_m = SCREEN_SPACINGS * self._spacing_m
-        return len(old) == len(new) and all(
-            one.kind is Kind.SOURCE
-            and not one.is_uneven
-            and any(
-                one.changes == other.changes and math.dist(one.point, other.point) < reach_m
-                for other in new
-            )
+        matches = [
+            one
+            for other in new
             for one in old
-        )
+            if (one.kind, one.changes, one.members) == (other.kind, other.changes, other.members)
+            and one.is_active_source == other.is_active_source
+            and math.dist(one.point, other.point) < reach_m
+        ]
+        return matches if len(set(matches)) == len(matches) == len(old) == len(new) else []
 
     def _inherit_keys(self, old: list[Component], new: list[Component]) -> list[Component]:
         """Give each key that `new` lacks to the nearest source without one."""
