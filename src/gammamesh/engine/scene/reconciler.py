@@ -165,6 +165,7 @@ class Reconciler:
             change
             for change in state.changes.values()
             if _get_time_s(change) > first_s
+            and change.kind is not ChangeKind.OBSTRUCTION
             and (change.end != change.start or change.correction is not None)
         ]
 
