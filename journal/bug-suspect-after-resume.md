@@ -1,4 +1,4 @@
-# A region stays `suspect` after `resume` (open)
+# A region stays `suspect` after `resume`
 
 **Found by** a tester, as a lead. The fixer of the region package reproduced it on the virtual clock.
 
@@ -10,3 +10,5 @@ is the second cause in [bug-suspicion-outlasts-departed-source.md](bug-suspicion
 `clear`. It needs no `resume`: with a plain outage in its place, 1 of those 5 seeds was still `suspect` for 970 s.
 
 **Test.** `test_a_source_that_left_before_a_resume_leaves_no_suspicion` in `tests/region/test_departed_source.py` is expected to fail.
+
+**Fix.** A suspicion whose evidence has lapsed ends if a standing source arrived near it within its onset ([the scene](scene-fit.md)). The test now passes.

@@ -16,3 +16,5 @@ tester then found `clear` over a source in a container on 7 more of 180 sites, f
 restored 4 of them. It was undone, since a false `clear` is worse than a long `undecided`.
 
 **Tests.** `tests/region/test_departed_source.py`. `test_a_suspicion_beside_a_source_ends_*` in `tests/engine/test_suspicions.py` is expected to fail.
+
+**Fix.** A suspicion whose evidence has lapsed ends if a standing source arrived near it within its onset ([the scene](scene-fit.md)). The test now passes.

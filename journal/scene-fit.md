@@ -58,10 +58,11 @@ on a campaign.
 | A split whose parts all lie over a spacing from the track loses its key | That cost the right scene 7 nats. | The nearest part within 2.3 spacings keeps it. |
 | The change test alone decides that a source has moved | A source left, a faint one arrived 130 m away, and the track followed it (`succession` 2000244). The scene had had both steps for 45 s. | A source that has ended in the scene, with none near it, is not located again. |
 | Every move refits all components | A `working-port` seed took 315 to 485 s of CPU, 85% of it in revisions. | Components beyond 4 spacings are frozen into the window, unless they add 2% of the background there. |
-| Any accepted change starts the scene | Six hours of an undeclared yard took over 8 minutes, against 2. | Obstructions alone do not: they hide no source that the scene may add. |
+| Any accepted change starts the scene | Six hours of an undeclared yard took over 8 minutes, against 2. | Obstructions, and disturbances in a yard, do not: they hide no source that the scene may add. |
 | Reviews stop when the budget is used | Revisions used it up, and births and estimates then waited up to 36 s. | Revisions leave a reserve of 200 fits. |
 | A rebuilt source inherits a neighbor's key | It escaped the prior of that neighbor's report. Components without a key also got the prior of any report without a track. | A reported source is never rebuilt. |
 | Any region adds a masked source | One added a part of its neighbor's slowly moving source, which it saw from one side. | Beside a neighbor's source and outside the region, that neighbor decides. |
+| An excess ends once its nearest detector has 450 s of readings | A region's first 450 s could not end one, and `clear` after a departure came 128 s late or not by chance. | It needs three quarters of the seconds that the history has. |
 | A suspicion needs an exclusion | One from the misfit of a source's first estimates lasted as long as that source, and 10 minutes more. | It ends once its evidence has lapsed, if a standing source arrived there in its seconds. |
 
 A wrong guess: one solver with dense Jacobians would also fit paths. It was built and tested, but a path has about 130 parameters on short

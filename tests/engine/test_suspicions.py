@@ -106,9 +106,6 @@ def test_a_new_leader_keeps_the_suspicion_of_the_log_that_it_had_excluded_as_a_f
     assert monitor.advance(site.end_s - 1)[-1].verdict is Verdict.CLEAR
 
 
-@pytest.mark.xfail(
-    raises=AssertionError, reason="journal/bug-suspicion-outlasts-departed-source.md"
-)
 def test_a_suspicion_beside_a_source_ends_after_that_source_has_left():
     site, end_s = SyntheticSite(1500), ONSET_S + 120
     site.add_source(POINT, 30, ONSET_S, end_s)

@@ -29,7 +29,6 @@ def test_a_source_that_was_suspected_before_its_alarm_leaves_no_suspicion(seed):
     assert verdicts == [Verdict.CLEAR, Verdict.CLEAR]
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="journal/bug-suspect-after-resume.md")
 def test_a_source_that_left_before_a_resume_leaves_no_suspicion():
     spec = SiteSpec(16, 16, node_link_count=2, seed=1)
     cluster = Cluster(spec, 17, RadioConfig(loss_fraction=0.02))

@@ -47,6 +47,7 @@ from gammamesh.engine.smoother import REFERENCE
 from gammamesh.engine.tables import Tables
 from gammamesh.engine.track import Track, TrackState
 from gammamesh.engine.tracker import FRINGE_SHARE, SETTLING_S, SIMULTANEOUS_S, Tracker, is_past
+from gammamesh.engine.yards import Yards
 from gammamesh.model.status import DetectorFault
 
 MIN_INTERVAL_S, MAX_INTERVAL_S, INTERVAL_SHARE = 2, 32, 1 / 6
@@ -165,9 +166,15 @@ class Reconciler:
             change
             for change in state.changes.values()
             if _get_time_s(change) > first_s
-            and change.kind is not ChangeKind.OBSTRUCTION
+            and self._may_hold_source(change)
             and (change.end != change.start or change.correction is not None)
         ]
+
+    def _may_hold_source(self, change: Change) -> bool:
+        """In a yard, the scene's sources could not beat the departures that make disturbances."""
+        if change.kind is ChangeKind.DISTURBANCE:
+            return Yards(self._tables.geometry, self._state).get_margin(change.variance) <= 0
+        return change.kind is ChangeKind.SOURCE
 
     def _list_stays(self) -> object:
         changes = self._state.changes.items()
