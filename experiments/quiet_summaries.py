@@ -91,8 +91,7 @@ class Station:
         if kind == COMMAND:
             self.send_command(set(body), now)
         elif kind in self.items:
-            for record, _ in uplink.decode_records(body):
-                self.items[kind] += record.readings
+            self.items[kind] += uplink.decode_batch(body).readings
 
     def send_command(self, slots, now):
         for child, subtree in self.subtrees.items():
@@ -103,7 +102,7 @@ class Station:
         for child, subtree in self.subtrees.items():
             slot_acks = [SlotAck(slot, time_s - 2) for slot in sorted(subtree)]
             ack = Ack(16 * time_s, 16 * time_s, 1, True, False, LogPosition(1, time_s), slot_acks)
-            self.radio.send(child, encode_ack(ack)[0], Priority.BACKFILL, now)
+            self.radio.send(child, encode_ack(ack), Priority.BACKFILL, now)
 
 
 class Detector(Station):
@@ -151,8 +150,8 @@ class Detector(Station):
             self.send_at = math.inf
             for kind, items in self.items.items():
                 if items:
-                    for record in uplink.encode_late_records(uplink.Late(sorted(items))):
-                        self.radio.send(self.plan.parents[0], kind + record, Priority.FRESH, now)
+                    message = uplink.encode_batch(uplink.Batch(0, None, sorted(items)))
+                    self.radio.send(self.plan.parents[0], kind + message, Priority.FRESH, now)
                     items.clear()
         return self.send_at
 

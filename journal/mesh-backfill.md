@@ -16,7 +16,7 @@ requests are exact, the selective acknowledgement can be one span from the first
 
 **Send only in the gap between rounds.** Priorities do not help once a long frame is on the air.
 
-`python -m experiments.mesh_options 8 7000 3 default no-gaps`: 100 detectors cut off for 600 s, 2%
+`python -m experiments.mesh_options 8 7000 3 default no-gaps` (in commit 0d32f47a): 100 detectors cut off for 600 s, 2%
 loss, 8 trials, and a log model that takes 100 extra readings a second (so the floor is 600 s, less
 what the replicas hold).
 

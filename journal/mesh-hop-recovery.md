@@ -1,5 +1,7 @@
 # Mesh rounds: merging, recovery from hop loss, and CPU
 
+[mesh-frames.md](mesh-frames.md) has the design that replaced these frames. The code and `experiments/mesh_options.py` below last stand in 0d32f47a.
+
 ## Problem
 
 A frame costs 22 B and a reading 0.6 B, so the number of frames decides bytes, delay and CPU. The

@@ -1,5 +1,7 @@
 # Fusion node positions, trees and backup links
 
+[central-nodes.md](central-nodes.md) has the present default for nodes and heads. What follows describes `spread_nodes`.
+
 ## Problem
 
 Links need keys, so the planner fixes them, and a detector can re-route only over those. Too few

@@ -27,7 +27,7 @@ timeouts can be short.
 | Search 0.5 s after the probe, not 0.9 s, and a relay timeout 0.45 s shorter (0.3 s shorter is the default) | last detector timely again after 12.5 s (mean of 18) | 11.4 s, for 2% more bytes |
 | Refuse busy parents during the first 3 s of a search | 12.0 s | 12.0 s; removed |
 
-`python -m experiments.mesh_options 8 7000 3 default no-resend no-busy` repeats the first two.
+`python -m experiments.mesh_options 8 7000 3 default no-resend no-busy` (in commit 0d32f47a) repeats the first two.
 
 ## What failed
 

@@ -59,7 +59,7 @@ def check_mesh(processes) -> None:
         layouts[replica.layout.region] = replica.layout
         positions[get_replica_address(replica.layout.region, replica.rank)] = replica.position_m
         positions |= {spec.index: (spec.x_m, spec.y_m) for spec in replica.layout.detectors}
-        assert sum(map(is_detector, replica.link_keys)) <= 8
+        assert sum(map(is_detector, replica.link_keys)) <= 16
     for plan in detectors.values():
         spec = layouts[plan.region].detectors[plan.slot]
         assert (spec.index, spec.id, spec.region) == (plan.address, plan.id, plan.region)

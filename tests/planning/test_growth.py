@@ -96,7 +96,8 @@ def test_split_changes_only_its_region_and_the_neighbors():
 
 def test_split_moves_a_node_that_no_detector_would_reach():
     site = build_site(build_lattice(50, 2))
-    network = plan_network(site, Config(), b"")
+    planner = PlannerConfig(max_hop_count=20, spread_nodes=True)
+    network = plan_network(site, Config(planner=planner), b"")
     revised, _ = revise_and_check(network, site, 0)
     old_positions, new_positions = (n.topologies[0].node_positions for n in (network, revised))
     assert 1 <= len(set(old_positions) & set(new_positions)) < len(set(new_positions)) == 3

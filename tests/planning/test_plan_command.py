@@ -208,12 +208,12 @@ def test_replaced_node_alone_gets_new_keys(tmp_path, domains, options):
 def test_unsafe_revisions_are_refused(tmp_path):
     write_hosts(tmp_path, "abc")
     run_plan("plan --hosts hosts.csv")
-    (tmp_path / "config.toml").write_text("planner.halo_m = 10")
+    (tmp_path / "config.toml").write_text("planner.replica_count = 5")
     write_hosts(tmp_path, "abb")
     for options, expected_message in [
         ("--replace n0 --replace n1", "could lose acknowledged readings"),
         ("--replace n9", "no such process"),
-        ("--config config.toml", r"\[planner\] cannot change"),
+        ("--config config.toml", r"\[planner\] replica_count cannot change"),
         ("--hosts hosts.csv", "share the failure domain 'b'"),
     ]:
         with pytest.raises(InputError, match=expected_message):
@@ -237,8 +237,11 @@ def test_distant_fusion_nodes_are_reported(tmp_path):
     assert "apart" not in run_plan("--dry-run")
     quays = [build_lattice(1, 24, origin_m=(x_m, 39)) for x_m in (0, 1014)]
     write_site(tmp_path / "site.csv", build_site(build_lattice(27, 1), *quays))
-    assert re.search(r"over 500 m apart.*water.*: region 0 \(10\d\d m\)", run_plan("plan --local"))
-    result = CliRunner().invoke(build_application("plan"), ["plan", "site.csv", "--template"])
+    (tmp_path / "config.toml").write_text("planner.max_hop_count = 20\nplanner.spread_nodes = true")
+    output = run_plan("plan --local --config config.toml")
+    assert re.search(r"over 500 m apart.*water.*: region 0 \(10\d\d m\)", output)
+    arguments = ["plan", "site.csv", "plan", "--revise", "--template"]
+    result = CliRunner().invoke(build_application("plan"), arguments)
     assert "over 500 m apart" in result.stderr
     assert "apart" not in result.stdout
 

@@ -10,7 +10,7 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 from scipy.sparse.csgraph import connected_components
-from scipy.spatial.distance import cdist
+from scipy.spatial.distance import cdist, pdist
 
 from gammamesh.model.config import Config, PlannerConfig
 from gammamesh.model.errors import InputError
@@ -65,7 +65,9 @@ def test_every_detector_is_planned_with_valid_links(name):
 def test_no_single_failure_disconnects_a_detector(name):
     for topology in plan_network(SITES[name], Config(), b"").topologies:
         assert list_fragile_detectors(topology.parents) == []
-        assert max(map(len, topology.parents)) <= 24
+        child_counts = Counter(peers[0] for peers in topology.parents)
+        for detector, peers in enumerate(topology.parents):
+            assert len(peers) <= max(24, child_counts[detector] + 16)
 
 
 @settings(max_examples=60)
@@ -113,12 +115,31 @@ def test_city_has_200_compact_regions(layout_name):
 def test_grid_trees_are_shallow_balanced_and_survive_mass_failure():
     generator = random.Random(1)
     for _, parents in plan_network(SITES["grid"], Config(), b"").topologies:
-        assert max(measure_tree(parents)[0]) == 2
-        assert max(Counter(peers[0] for peers in parents if peers[0] >= 0).values()) <= 5
+        depth_counts = Counter(measure_tree(parents)[0])
+        assert depth_counts[1] == 8 and depth_counts[2] >= 85 and max(depth_counts) <= 3
+        assert max(Counter(peers[0] for peers in parents if peers[0] >= 0).values()) <= 12
         for rank in range(3):
             assert max(measure_depths(parents, {~rank}).values()) <= 3
         for _ in range(10):
             assert len(measure_depths(parents, set(generator.sample(range(100), 30)))) == 70
+
+
+@pytest.mark.parametrize("name", ["grid", "harbor"])
+def test_a_regions_nodes_stand_30_m_apart_and_share_their_heads(name):
+    for node_positions, parents in plan_network(SITES[name], Config(), b"").topologies:
+        assert 30 <= pdist(node_positions).min() <= pdist(node_positions).max() < 100
+        node_links = [[peer for peer in peers if peer < 0] for peers in parents]
+        assert [links for links in node_links if links] == [[~2, ~1, ~0]] * 16
+        assert sum(peers[0] < 0 for peers in parents) == 8
+
+
+@pytest.mark.parametrize("max_hop_count", [3, 8])
+@pytest.mark.parametrize("shape", [(100, 1, 39.0), (100, 2, 60.0), (12, 12, 130.0)])
+def test_a_long_site_is_divided_until_its_routes_are_short(shape, max_hop_count):
+    config = Config(planner=PlannerConfig(max_hop_count=max_hop_count))
+    network = plan_network(build_site(build_lattice(*shape)), config, b"")
+    depths = [max(measure_tree(parents)[0]) for _, parents in network.topologies]
+    assert max_hop_count / 2 <= max(depths) <= max_hop_count + 1
 
 
 def test_distant_detectors_are_reported_and_do_not_stretch_the_region():

@@ -74,6 +74,39 @@ def test_settings_that_a_revision_omits_are_kept(tmp_path):
     assert "(2): storage.retention_days from 365.0 to 30.0; desk.webhook_url\n" in output
 
 
+def test_a_revision_takes_planner_settings_that_keep_the_planned_links(tmp_path):
+    run_plan("plan --local")
+    topologies = read_master(tmp_path / "plan").network.topologies
+    (tmp_path / "new.toml").write_text("planner.detectors_per_region = 10")
+    assert "detectors_per_region from 100 to 10" in run_plan("plan --revise --config new.toml")
+    assert read_master(tmp_path / "plan").network.topologies == topologies
+    append_detectors(tmp_path, (build_lattice(5, 4) + 2000).tolist())
+    assert "Region 2: a new district, 10 detectors" in run_plan("plan --revise")
+    for setting in ("replica_count = 5", "radio_range_m = 100"):
+        (tmp_path / "new.toml").write_text(f"planner.{setting}")
+        with pytest.raises(InputError, match=setting.split()[0]):
+            run_plan("plan --revise --config new.toml")
+
+
+def test_spread_nodes_stay_until_their_region_is_centered(tmp_path):
+    def list_head_sets():
+        replicas = [plan for item in read_processes(tmp_path).values() for plan in item.replicas]
+        return {frozenset(filter(is_detector, plan.link_keys)) for plan in replicas}
+
+    write_site(tmp_path / "site.csv", build_site(build_lattice(10, 10)))
+    (tmp_path / "spread.toml").write_text("planner.spread_nodes = true")
+    run_plan("plan --local --config spread.toml")
+    layouts = read_master(tmp_path / "plan").network.layouts
+    assert "restart" not in run_plan("plan --revise")
+    assert len(list_head_sets()) == 3
+    assert run_plan("plan --revise --center 0").count("with its disk") == 3
+    assert len(list_head_sets()) == 1
+    assert read_master(tmp_path / "plan").network.layouts == layouts
+    check_processes(read_processes(tmp_path).values())
+    with pytest.raises(InputError, match="--center 1: regions are 0 to 0"):
+        run_plan("plan --revise --center 1")
+
+
 @pytest.mark.parametrize("counted_count", [1, 15])
 def test_counts_of_some_detectors_keep_the_calibration_of_the_others(tmp_path, counted_count):
     generator = np.random.default_rng(1)

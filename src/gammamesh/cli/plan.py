@@ -104,6 +104,10 @@ def run_command(
     split_regions: Annotated[
         list[int] | None, typer.Option("--split", help="Revise: divide this region.")
     ] = None,
+    centered_regions: Annotated[
+        list[int] | None,
+        typer.Option("--center", help="Revise: move this region's nodes to its center."),
+    ] = None,
     node_directories: Annotated[
         list[Path] | None,
         typer.Option(
@@ -133,10 +137,10 @@ def run_command(
     if not revise and (mode_count > 1 or not (mode_count or dry_run)):
         raise InputError("pass one of --hosts FILE, --template (prints that file) and --local")
     revision_options = replaced_names, force, reset_config, split_regions, node_directories, relink
-    if local if revise else any(revision_options):
+    if local if revise else any(revision_options) or centered_regions:
         raise InputError(
-            "--revise excludes --local; --replace, --force, --reset-config, --split, --nodes and "
-            "--relink need it"
+            "--revise excludes --local; --replace, --force, --reset-config, --split, --center, "
+            "--nodes and --relink need it"
         )
     if calibration_s and not counts_paths:
         raise InputError("--calibration-s needs --counts")
@@ -161,6 +165,7 @@ def run_command(
             should_relink=relink,
             config=config,
             reset_ids=real_ids,
+            centered_regions=centered_regions or (),
         )
         # After an interrupted revision, detectors may still lack the newest keys.
         detector_names = set(previous.placement.detector_names.values())
@@ -232,10 +237,16 @@ def run_command(
 def _revise_settings(network: Network, config_path: Path | None, should_reset: bool) -> Config:
     config = Config(planner=network.config.planner) if should_reset else network.config
     config = read_config(config_path, config) if config_path else config
-    if config.planner != network.config.planner:
+    old, new = network.config.planner, config.planner
+    if new.replica_count != old.replica_count:
         raise InputError(
-            f"{config_path}: [planner] cannot change in a revision; "
-            f"the plan has {structs.asdict(network.config.planner)}"
+            f"{config_path}: [planner] replica_count cannot change in a revision; "
+            f"the plan has {old.replica_count}"
+        )
+    if new.radio_range_m < old.radio_range_m:
+        raise InputError(
+            f"{config_path}: [planner] radio_range_m cannot fall in a revision, which keeps the "
+            f"planned links; the plan has {old.radio_range_m:g}"
         )
     return config
 

@@ -36,7 +36,7 @@ class DetectorPlan(Struct, frozen=True, kw_only=True):
 
 
 class ReplicaPlan(Struct, frozen=True, kw_only=True):
-    """Links go to at most 8 detectors, the other replicas, neighbors' replicas and all desks.
+    """Links go to at most 16 detectors, the other replicas, neighbors' replicas and all desks.
 
     `halo_exports[neighbor]` lists the own slots in that neighbor's halo, in the order of the
     neighbor's `layout.list_owned_slots(this region)`. `inherited_state` is the engine state

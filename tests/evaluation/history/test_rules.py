@@ -67,7 +67,7 @@ def shift_truth(history):
 
 
 def undercount(history):
-    get_first_alarm(history).reading_total //= 2
+    get_first_alarm(history).reading_total //= 4
 
 
 def overcount(history):

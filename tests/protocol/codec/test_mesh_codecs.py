@@ -27,6 +27,20 @@ proofs = st.builds(control.AckProof, witnesses, times_s, epochs, tags.filter(boo
 intervals = st.builds(
     lambda first_s, span_s: (first_s, first_s + span_s), times_s, st.integers(0, 255)
 )
+sequences = st.integers(0, uplink.SEQUENCE_MASK)
+masks = st.integers(0, 2**uplink.NACK_WINDOW - 1)
+tokens = st.integers(0, 2**control.TOKEN_BITS - 1)
+coded_readings = st.lists(st.tuples(slots, time_codes, tagged_counts), max_size=80).map(sorted)
+batches = st.builds(
+    uplink.Batch,
+    sequences,
+    st.none() | time_codes,
+    coded_readings,
+    st.binary(max_size=20),
+    st.booleans(),
+    masks,
+    st.none() | st.builds(uplink.Addressees, st.integers(0, 127), st.integers(0, 6)),
+)
 
 
 def decode_all(records):
@@ -36,19 +50,27 @@ def decode_all(records):
     return [record for record, _ in decoded]
 
 
-@given(time_codes, st.dictionaries(slots, tagged_counts, min_size=1, max_size=80))
-def test_block_round_trip(time_code, readings):
-    decoded_code, decoded_slots, decoded_counts = uplink.decode_block(
-        uplink.encode_block(time_code, readings)
+@given(batches)
+def test_batch_round_trip(batch):
+    assert uplink.decode_batch(uplink.encode_batch(batch)) == batch
+
+
+@given(
+    st.builds(
+        uplink.Count,
+        sequences,
+        st.integers(0, uplink.SHORT_TIME_CODE_MASK),
+        tagged_counts,
+        st.booleans(),
     )
-    assert decoded_code == time_code
-    assert list(zip(decoded_slots, decoded_counts, strict=True)) == sorted(readings.items())
+)
+def test_count_round_trip(count):
+    assert uplink.decode_count(uplink.encode_count(count)) == count
 
 
-@given(st.lists(st.tuples(slots, time_codes, tagged_counts), min_size=1, max_size=80).map(sorted))
-def test_late_readings_round_trip(readings):
-    parts = decode_all(uplink.encode_late_records(uplink.Late(readings)))
-    assert [reading for part in parts for reading in part.readings] == readings
+def test_a_count_below_255_takes_five_bytes():
+    count = uplink.Count(0, 0, uplink.join_tagged_count(254, uplink.COUNT_TAG_MASK))
+    assert len(uplink.encode_count(count)) == 5
 
 
 @given(st.builds(uplink.Run, slots, times_s, st.lists(counts, min_size=1, max_size=256), tags))
@@ -83,19 +105,18 @@ def test_status_and_witness_round_trip(status, witness):
     ).map(sorted),
     st.sampled_from([0, 3, 2**32]),
     witness_tags,
+    st.lists(st.tuples(slots, tokens), max_size=4).map(tuple),
 )
-def test_ack_round_trip(epoch, age, route, slot_acks, correction_s, witness_tag):
-    ack = control.Ack(epoch + age, epoch, *route, slot_acks, correction_s, witness_tag)
-    messages = control.encode_ack(ack)
-    assert all(len(message) <= MAX_FRAME_PAYLOAD_BYTES for message in messages)
-    parts = [control.decode_ack(message) for message in messages]
-    assert all(part._replace(slot_acks=slot_acks) == ack for part in parts)
-    assert [slot_ack for part in parts for slot_ack in part.slot_acks] == slot_acks
+def test_ack_round_trip(epoch, age, route, slot_acks, correction_s, witness_tag, echoes):
+    ack = control.Ack(epoch + age, epoch, *route, slot_acks, correction_s, witness_tag, echoes)
+    assert control.decode_ack(control.encode_ack(ack)) == ack
 
 
 @given(
     st.builds(
         control.Solicit,
+        slots,
+        tokens,
         st.integers(-1, control.EPOCH_MASK),
         positions,
         st.none(),
@@ -108,33 +129,49 @@ def test_solicit_round_trip(solicit):
         assert control.decode_solicit(control.encode_solicit(message)) == message
 
 
-def test_nack_lists_sequences_across_the_wrap():
-    assert control.decode_nack(control.encode_nack(1, 0b100_0000_0000_0101)) == [18, 30, 0]
+@given(
+    st.lists(
+        st.builds(control.Nack, slots, sequences, masks, st.booleans()), min_size=1, max_size=32
+    )
+)
+def test_nack_round_trip(nacks):
+    assert control.decode_nacks(control.encode_nacks(nacks)) == nacks
+
+
+@given(slots, st.binary(max_size=control.MAX_QUERY_BYTES), tags)
+def test_query_round_trip(slot, data, tag):
+    for query in (control.Query(slot, data), control.Query(slot, data, True, tag)):
+        assert control.decode_query(control.encode_query(query)) == query
 
 
 @given(st.binary(max_size=MAX_FRAME_PAYLOAD_BYTES))
 def test_decoders_return_valid_values_or_reject(data):
-    for decode in (control.decode_solicit, control.decode_nack, uplink.decode_records):
+    for decode in (
+        control.decode_solicit,
+        control.decode_nacks,
+        control.decode_query,
+        uplink.decode_records,
+    ):
         with contextlib.suppress(ProtocolError):
             decode(data)
+    decoded_counts = []
     with contextlib.suppress(ProtocolError):
-        _, decoded_slots, decoded_counts = uplink.decode_block(data)
-        assert decoded_slots == sorted(set(decoded_slots))
-        for count, tag in map(uplink.split_tagged_count, decoded_counts):
-            assert NO_READING <= count <= MAX_COUNT
-            assert 0 <= tag <= uplink.COUNT_TAG_MASK
+        decoded_counts += [count for _, _, count in uplink.decode_batch(data).readings]
+    with contextlib.suppress(ProtocolError):
+        decoded_counts.append(uplink.decode_count(data).tagged_count)
+    for count, tag in map(uplink.split_tagged_count, decoded_counts):
+        assert NO_READING <= count <= MAX_COUNT
+        assert 0 <= tag <= uplink.COUNT_TAG_MASK
     with contextlib.suppress(ProtocolError):
         ack = control.decode_ack(data)
-        parts = [control.decode_ack(message) for message in control.encode_ack(ack)]
-        assert parts[0]._replace(slot_acks=()) == ack._replace(slot_acks=())
-        assert [item for part in parts for item in part.slot_acks] == ack.slot_acks
+        assert control.decode_ack(control.encode_ack(ack)) == ack
 
 
-@given(st.dictionaries(slots, counts, min_size=1, max_size=20), st.data())
-def test_truncated_block_is_rejected(readings, data):
-    encoded = uplink.encode_block(5, readings)
+@given(coded_readings.filter(bool), st.data())
+def test_truncated_batch_is_rejected(readings, data):
+    encoded = uplink.encode_batch(uplink.Batch(0, 5, readings))
     with pytest.raises(ProtocolError):
-        uplink.decode_block(encoded[: data.draw(st.integers(0, len(encoded) - 1))])
+        uplink.decode_batch(encoded[: data.draw(st.integers(0, len(encoded) - 1))])
 
 
 @pytest.mark.parametrize("mean_cps", [30, 100_000])

@@ -18,19 +18,17 @@ WITNESS = LogPosition(4, 9000)
 TAGGER = Tagger(bytes(range(16)))
 
 
-def build_round(sequence, readings):
-    return bytes([uplink.ROUND | sequence]) + uplink.encode_block(CODE, readings)
+def tag_count(time_s, count):
+    return uplink.join_tagged_count(count, TAGGER.compute_count_tag(time_s, count))
 
 
 def build_records(sequence, *records):
-    return bytes([uplink.RECORDS | sequence]) + b"".join(records)
+    return uplink.encode_batch(uplink.Batch(sequence, None, (), b"".join(records)))
 
 
-def build_ack(*slot_acks):
-    (message,) = control.encode_ack(
-        control.Ack(16 * T + 6, 16 * T, 1, True, False, WITNESS, slot_acks)
-    )
-    return message
+def build_ack(*slot_acks, echoes=()):
+    header = control.Ack(16 * T + 6, 16 * T, 1, True, False, WITNESS, slot_acks, echoes=echoes)
+    return control.encode_ack(header)
 
 
 def build_tagged_ack(slot_ack, nonce):
@@ -46,22 +44,24 @@ def build_frame(payload):
     return prefix + layout[1:] + keys.cipher.encrypt(frame.build_nonce(prefix, 0), payload, layout)
 
 
-LATE = uplink.Late([(7, CODE, 31), (7, CODE + 1, 28), (9, CODE, 35)])
+COUNT = uplink.encode_count(uplink.Count(1, T & uplink.SHORT_TIME_CODE_MASK, tag_count(T, 31)))
+ROUND_READINGS = [(7, CODE, 31), (9, CODE, 35), (20, CODE, NO_READING), (41, CODE, 100_000)]
+LATE_READINGS = [(7, CODE - 1, tag_count(T - 1, 28)), (7, CODE, tag_count(T, 31))]
 VECTORS = {
-    "round-1": build_round(1, {7: 31}),
-    "round-4": build_round(2, {7: 31, 9: 35, 20: NO_READING, 41: 100_000}),
-    "late": build_records(3, *uplink.encode_late_records(LATE)),
+    "count": COUNT,
+    "round": uplink.encode_batch(
+        uplink.Batch(2, CODE, ROUND_READINGS, addressees=uplink.Addressees(0b111, 2))
+    ),
+    "repair": uplink.encode_batch(uplink.Batch(3, CODE, LATE_READINGS, b"", True, 0b1)),
     "run": build_records(4, *uplink.encode_run_records(uplink.Run(7, T, [31, 28, 40, 25]))),
     "status": build_records(5, uplink.encode_status_record(uplink.Status(7, True, T))),
     "witness": build_records(6, uplink.encode_witness_record(WITNESS)),
-    "nack": control.encode_nack(9, 0b101),
-    "solicit": control.encode_solicit(control.Solicit(control.NO_EPOCH, LogPosition(0, 0))),
+    "nack": control.encode_nacks([control.Nack(7, 9, 0b101), control.Nack(9, 30, 0, True)]),
+    "solicit": control.encode_solicit(control.Solicit(7, 1, control.NO_EPOCH, LogPosition(0, 0))),
     "ack": build_ack(control.SlotAck(7, T - 3)),
+    "offer": build_ack(echoes=[(7, 1)]),
     "ack-holes": build_ack(
         control.SlotAck(7, T - 3, (T - 60, T - 20), [(T - 60, T - 50)]), control.SlotAck(9, T - 2)
-    ),
-    "tagged-round": build_round(
-        1, {7: uplink.join_tagged_count(31, TAGGER.compute_count_tag(T, 31))}
     ),
     "tagged-run": build_records(
         4, *uplink.encode_run_records(uplink.Run(7, T, [31, 28, 40, 25]), TAGGER.compute_run_tag)
@@ -70,7 +70,11 @@ VECTORS = {
         5, uplink.encode_status_record(uplink.Status(7, True, T, TAGGER.compute_floor_tag(T), 9))
     ),
     "tagged-ack": build_tagged_ack(control.SlotAck(7, T - 3), 9),
-    "frame": build_frame(build_round(1, {7: 31})),
+    "query": control.encode_query(control.Query(7, b"\x01\x02")),
+    "answer": control.encode_query(
+        control.Query(7, b"\x03", True, TAGGER.compute_answer_tag(b"\x03"))
+    ),
+    "frame": build_frame(COUNT),
 }
 
 
@@ -83,4 +87,4 @@ def test_documented_vector(name):
 
 def test_documented_bit_fields_spell_the_first_vector():
     (fields,) = re.findall(r"^    ((?:[01]+ +)+[01]+)$", DOCUMENT, re.M)
-    assert int(fields.replace(" ", ""), 2).to_bytes(6) == VECTORS["round-1"]
+    assert int(fields.replace(" ", ""), 2).to_bytes(5) == VECTORS["count"]

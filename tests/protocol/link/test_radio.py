@@ -242,8 +242,8 @@ def test_invalid_use_is_refused():
         network.send(station, C, b"x", Priority.FRESH)
     with pytest.raises(ValueError, match="2049 bytes"):
         network.send(station, B, bytes(2049), Priority.FRESH)
-    with pytest.raises(ValueError, match="9 detector links"):
-        network.start_station(C, *range(9))
+    with pytest.raises(ValueError, match="17 detector links"):
+        network.start_station(C, *range(17))
 
 
 @pytest.mark.parametrize("replayed_count", [1, 5, 20, 300])

@@ -2,21 +2,22 @@
 
 from gammamesh.model.reading import LogPosition
 from gammamesh.protocol.codec import mesh_uplink as uplink
-from gammamesh.protocol.codec.mesh_control import TICKS_PER_S
+from gammamesh.protocol.codec.mesh_control import TICKS_PER_S, decode_ack, encode_ack
 from gammamesh.protocol.mesh.detector import DetectorStation
+from gammamesh.protocol.mesh.downlink import Downlink
 from tests.protocol.mesh.region import LOSSLESS, Region, plan_region
 
 FORGED_COUNT = 999
 FALSE_COMMIT = LogPosition(2**30, 2**30)
 
 
-def start_region(forger_class):
+def start_region(forger_class, *, is_spread=False):
     """Return (region, relay, child). Its observer asserts that the log holds each acked reading."""
 
     class ForgingRegion(Region):
         detector_class, has_forger = forger_class, True
 
-    region = ForgingRegion(plan_region(), LOSSLESS)
+    region = ForgingRegion(plan_region(is_spread=is_spread), LOSSLESS)
     region.run_for(20)
     relay = region.list_relays()[0]
     child = next(key for key, item in region.detectors.items() if item.router.parent == relay)
@@ -33,13 +34,12 @@ class CountForgingRelay(Forger):
     def forge_count(self, tagged_count):
         return uplink.join_tagged_count(FORGED_COUNT, uplink.split_tagged_count(tagged_count)[1])
 
-    def _receive_round(self, peer, sequence, block, now):
-        time_code, slots, counts = block
-        counts = [
-            self.forge_count(count) if slot == self.target_slot else count
-            for slot, count in zip(slots, counts, strict=True)
+    def _receive_batch(self, peer, batch, records, now):
+        readings = [
+            (slot, time_code, self.forge_count(count) if slot == self.target_slot else count)
+            for slot, time_code, count in batch.readings
         ]
-        super()._receive_round(peer, sequence, (time_code, slots, counts), now)
+        super()._receive_batch(peer, batch._replace(readings=readings), records, now)
 
 
 class TagStrippingRelay(CountForgingRelay):
@@ -54,24 +54,26 @@ class CountInjector(Forger):
 
     def record_count(self, count, now, age_s=0.0):
         super().record_count(count, now, age_s)
-        merger = self._merger
-        if self.target_slot is not None and merger.readings:
-            first, *others = (uplink.join_tagged_count(FORGED_COUNT, tag) for tag in self.tags)
-            merger.readings[self.target_slot] = first
-            for other in others:
-                self._transmitter.late.add_second(merger.time_code + 2, {self.target_slot: other})
+        if self.target_slot is not None:
+            time_code = self._merger.time_code
+            self._transmitter.readings.add_readings(
+                (
+                    self.target_slot,
+                    time_code + 2 * bool(index),
+                    uplink.join_tagged_count(FORGED_COUNT, tag),
+                )
+                for index, tag in enumerate(self.tags)
+            )
 
 
 class DiscardingRelay(Forger):
     """Discards the odd seconds of `target_slot`, and the requests for them."""
 
-    def _receive_round(self, peer, sequence, block, now):
-        time_code, slots, counts = block
-        if self.target_slot in slots and time_code % 2:
-            readings = dict(zip(slots, counts, strict=True))
-            del readings[self.target_slot]
-            block = time_code, list(readings), list(readings.values())
-        super()._receive_round(peer, sequence, block, now)
+    def _receive_batch(self, peer, batch, records, now):
+        readings = [
+            item for item in batch.readings if item[0] != self.target_slot or not item[1] % 2
+        ]
+        super()._receive_batch(peer, batch._replace(readings=readings), records, now)
 
     def _receive_ack(self, peer, ack, now):
         slot_acks = [
@@ -118,17 +120,25 @@ class TimeForgingRelay(Forger):
 
     shift_s = 0
 
-    def poll(self, now):
-        if self.target_slot is None:
-            return super().poll(now)
-        downlink, router = self._downlink, self.router
-        epoch, offset_s = router.epoch, downlink.beacon_offset_s
-        router.epoch += self.shift_s * TICKS_PER_S
-        downlink.beacon_offset_s += self.shift_s
-        downlink.time_correction_s = abs(self.shift_s)
-        deadline = super().poll(now)
-        router.epoch, downlink.beacon_offset_s = epoch, offset_s
-        return deadline
+    def __init__(self, *arguments, **options):
+        super().__init__(*arguments, **options)
+        downlink = self._downlink
+        downlink.__class__ = type(
+            "Forging", (type(downlink),), {"__slots__": (), "take_ack": self.take_ack}
+        )
+
+    def take_ack(self, max_size, now):
+        message = Downlink.take_ack(self._downlink, max_size, now)
+        if self.target_slot is None or not message:
+            return message
+        ack, ticks = decode_ack(message), self.shift_s * TICKS_PER_S
+        return encode_ack(
+            ack._replace(
+                beacon=ack.beacon + ticks,
+                epoch=ack.epoch + ticks,
+                time_correction_s=abs(self.shift_s),
+            )
+        )
 
 
 class CommitForger(Forger):

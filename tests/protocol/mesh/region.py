@@ -26,22 +26,29 @@ SITE_ORIGIN_S = 1_800_000_000
 COMMIT_PHASE_S = 0.9
 FRESH_AGE_S = 3
 EXTRA_READINGS_PER_ENTRY = 100
-LOSSLESS = RadioConfig(loss_fraction=0.0)
-DEFAULT = RadioConfig()
-HARSH = RadioConfig(loss_fraction=0.1, duplicate_fraction=0.05, reorder_fraction=0.05)
+LOSSLESS = RadioConfig(loss_fraction=0.0, shared_transmitter=True)
+DEFAULT = RadioConfig(shared_transmitter=True)
+HARSH = RadioConfig(
+    loss_fraction=0.1, duplicate_fraction=0.05, reorder_fraction=0.05, shared_transmitter=True
+)
 
 
 @cache
-def plan_region(column_count=10, row_count=10, spacing_m=39.0, seed=0):
+def plan_region(column_count=10, row_count=10, spacing_m=39.0, seed=0, *, is_spread=False):
     points = build_lattice(column_count, row_count, spacing_m)
-    return plan_points(points + np.random.default_rng(seed).uniform(-10, 10, points.shape), seed)
+    points += np.random.default_rng(seed).uniform(-10, 10, points.shape)
+    return plan_points(points, seed, is_spread=is_spread)
 
 
-def plan_points(points, seed):
-    """Return the replica plans and the detector plans of one region with detectors at `points`."""
+def plan_points(points, seed, *, is_spread=False):
+    """Return the replica plans and the detector plans of one region with detectors at `points`.
+
+    With `is_spread`, the nodes stand apart and each has heads of its own, as in release 0.4.0.
+    """
+    planner = PlannerConfig(detectors_per_region=250, max_hop_count=1000, spread_nodes=is_spread)
     deployment = plan_deployment(
         build_site(points),
-        Config(planner=PlannerConfig(detectors_per_region=250)),
+        Config(planner=planner),
         detector_host_count=1,
         assign_endpoint=lambda name, role: ("127.0.0.1", 1),
         nonce_source=Random(seed).randbytes,
@@ -96,15 +103,19 @@ class ReplicaModel:
         self.radio = radio
         self.gateway = region.gateway_class(plan, radio, region.ledger, region.now)
         self.readings = {}
-        self.floors = []
-        self.is_serving = True
+        self.floors, self.answers = [], []
+        self.is_serving, self.is_leader = True, False
         self._region = region
 
     def receive(self, peer, payload, now):
         region = self._region
         uplink = self.gateway.receive(peer, payload, now, region.get_log_time())
         self.floors += uplink.floors
-        region.received_count += len(uplink.readings)
+        self.answers += uplink.answers
+        # Each replica that a head sends to gets a copy.
+        region.received_count += (
+            len(uplink.readings) / uplink.rank_mask.bit_count() if uplink.readings else 0
+        )
         for slot, time_s, count in uplink.readings:
             if region.ledger.is_awaited(slot, time_s):
                 self.readings[slot, time_s] = count
@@ -116,7 +127,12 @@ class ReplicaModel:
     def poll(self, now):
         region = self._region
         return self.gateway.poll(
-            now, region.get_log_time(), region.ledger.position, self.is_serving, len(self.readings)
+            now,
+            region.get_log_time(),
+            region.ledger.position,
+            self.is_serving,
+            len(self.readings),
+            is_leader=self.is_leader,
         )
 
 
@@ -167,6 +183,7 @@ class Region:
         self.is_counting = True
         self.delays_s = defaultdict(float)
         self._delayed_frames = []
+        self._last_frame = b""
         self._count_random = np.random.default_rng(seed)
         for rank in range(len(self.replica_plans)):
             self.start_replica(rank)
@@ -229,8 +246,11 @@ class Region:
             while delayed and delayed[0][0] <= self.now:
                 host.receive_frame(heappop(delayed)[1], self.now)
             for _, frame in host.advance(self.now):
-                self.sent_bytes[ADDRESSES.unpack_from(frame)[1]] += len(frame)
-                self.frame_count += 1
+                # The copies of one broadcast frame differ only in their destination.
+                if frame[4:] != self._last_frame[4:]:
+                    self.sent_bytes[ADDRESSES.unpack_from(frame)[1]] += len(frame)
+                    self.frame_count += 1
+                self._last_frame = frame
                 if delay_s := self.delays_s[ADDRESSES.unpack_from(frame)[0]]:
                     heappush(delayed, (self.now + delay_s, frame))
                 else:
@@ -277,9 +297,8 @@ class Region:
 
     def list_forging_slots(self):
         gateways = [replica.gateway for replica in self.replicas.values()]
-        return [
-            slot for item in gateways for slot in item.authenticator.list_forging_slots(self.now)
-        ]
+        slots = (item.authenticator.list_forging_slots(self.now) for item in gateways)
+        return sorted(set().union(*slots))
 
     def list_lost_readings(self):
         return [key for key, count in self.stamped.items() if self.ledger.counts.get(key) != count]
@@ -305,11 +324,13 @@ class Region:
         pending_counts = [len(replica.readings) for replica in self.replicas.values()]
         self.max_pending_count = max([self.max_pending_count, *pending_counts])
         serving = [replica for replica in self.replicas.values() if replica.is_serving]
-        held = [(key, replica) for replica in serving for key in replica.readings]
+        held = {key: count for replica in serving for key, count in replica.readings.items()}
         fresh_s = self.site_origin_s + self.now - FRESH_AGE_S
-        held.sort(key=lambda item: (item[0][1] < fresh_s, item[0][1] < fresh_s - 90, item[0][1]))
-        for key, replica in held[: len(self.detectors) + EXTRA_READINGS_PER_ENTRY]:
-            ledger.add_reading(*key, replica.readings.pop(key))
+        keys = sorted(held, key=lambda key: (key[1] < fresh_s, key[1] < fresh_s - 90, key[1]))
+        for key in keys[: len(self.detectors) + EXTRA_READINGS_PER_ENTRY]:
+            ledger.add_reading(*key, held[key])
+            for replica in self.replicas.values():
+                replica.readings.pop(key, None)
         for replica in serving:
             for slot, floor_s in replica.floors:
                 ledger.close_interval(slot, 0, floor_s - 1)

@@ -1,6 +1,6 @@
 """The mesh under faults. `Region` checks every acknowledgement and every route as it runs."""
 
-from itertools import pairwise
+from itertools import pairwise, product
 
 import numpy as np
 import pytest
@@ -14,10 +14,14 @@ GRID = (10, 10, 39.0)
 SMALL = (6, 6, 60.0)
 SPARSE = (8, 8, 100.0)
 FENCE = (60, 1, 39.0)
+SHORT_FENCE = (44, 1, 39.0)
+"""The longest that the planner leaves in one region."""
+
+both_placements = pytest.mark.parametrize("is_spread", [False, True], ids=["central", "spread"])
 
 
-def start_region(shape, config=DEFAULT, seed=0):
-    region = Region(plan_region(*shape), config, seed)
+def start_region(shape, config=DEFAULT, seed=0, *, is_spread=False):
+    region = Region(plan_region(*shape, is_spread=is_spread), config, seed)
     region.run_for(30)
     return region
 
@@ -30,8 +34,19 @@ def list_lost_by_survivors(region):
     return [key for key in region.list_lost_readings() if key[0] in region.detectors]
 
 
-def test_lossless_grid_sends_each_reading_once_in_two_hop_times():
+def test_a_lossless_region_takes_under_29_bytes_a_reading():
     region = start_region(GRID, LOSSLESS)
+    region.run_for(15)
+    sent_bytes = region.sent_bytes.copy()
+    region.run_for(30)
+    sent_bytes = region.sent_bytes - sent_bytes
+    assert sent_bytes.total() < 29 * 3000
+    assert max(sent_bytes.values()) < 100 * 30
+    assert get_quantile(region.measure_delays(45, 73), 0.9) < 0.55
+
+
+def test_lossless_grid_sends_each_reading_once_in_two_hop_times():
+    region = start_region(GRID, LOSSLESS, is_spread=True)
     frame_count, received_count = region.frame_count, region.received_count
     region.run_for(30)
     assert region.received_count - received_count == 3000
@@ -41,23 +56,29 @@ def test_lossless_grid_sends_each_reading_once_in_two_hop_times():
     assert len(region.acknowledged) == len(region.stamped) == 100 * 60
 
 
-@pytest.mark.parametrize("shape", [GRID, SPARSE, FENCE, (1, 1, 39.0)])
-def test_burst_loss_duplicates_and_reordering_lose_nothing(shape):
-    region = start_region(shape, HARSH)
+@pytest.mark.parametrize(
+    "shape, is_spread",
+    [
+        *product([GRID, SPARSE], [False, True]),
+        (SHORT_FENCE, False),
+        (FENCE, True),
+        ((1, 1, 39.0), False),
+    ],
+)
+def test_burst_loss_duplicates_and_reordering_lose_nothing(shape, is_spread):
+    region = start_region(shape, HARSH, is_spread=is_spread)
     region.run_for(60)
     region.drain()
     assert len(region.acknowledged) == 90 * len(region.detectors)
     assert get_quantile(region.measure_delays(30, 90), 0.9) < 6
 
 
-SLOW_RETURN = pytest.mark.xfail(strict=True, reason="on 1 seed in 4, the return takes over 60 s")
-
-
 @pytest.mark.parametrize(
-    "fault", [pytest.param("replica", marks=SLOW_RETURN), "relays", "detectors"]
+    "fault, is_spread", [*product(["replica", "detectors"], [False, True]), ("relays", True)]
 )
-def test_survivors_reroute_within_15_s_and_return_later(fault):
-    region = start_region(GRID)
+def test_survivors_reroute_within_15_s_and_return_later(fault, is_spread):
+    region = start_region(GRID, is_spread=is_spread)
+    rank = 0 if is_spread else 2
     stopped = {
         "replica": [],
         "relays": region.random.sample(region.list_relays(), 12),
@@ -66,7 +87,7 @@ def test_survivors_reroute_within_15_s_and_return_later(fault):
     for address in stopped:
         region.stop_detector(address)
     if fault == "replica":
-        region.stop_replica(0)
+        region.stop_replica(rank)
     assert region.list_unrouted()
     region.run_for(15)
     assert not region.list_unrouted()
@@ -76,13 +97,40 @@ def test_survivors_reroute_within_15_s_and_return_later(fault):
     assert not list_lost_by_survivors(region)
     for address in stopped:
         region.start_detector(address)
-    region.start_replica(0)
+    region.start_replica(rank)
     region.run_for(60)
     assert len(region.list_rerouted()) <= 2
 
 
+@pytest.mark.parametrize("dead_count", [5, 8])
+def test_spare_heads_take_over_from_dead_ones(dead_count):
+    region = start_region(GRID)
+    heads = [key for key, plan in region.detector_plans.items() if plan.depth == 1]
+    for address in region.random.sample(heads, dead_count):
+        region.stop_detector(address)
+    region.run_for(20)
+    assert not region.list_unrouted()
+    region.run_for(70)
+    assert get_quantile(region.measure_delays(90, 110), 0.95) < 4
+    region.drain()
+    assert not list_lost_by_survivors(region)
+
+
+@pytest.mark.parametrize("rank", range(3))
+def test_a_central_replicas_death_delays_no_reading_and_moves_no_child(rank):
+    region = start_region(GRID, LOSSLESS)
+    region.run_for(15)
+    expected = np.median(region.measure_delays(35, 43).reshape(100, -1), axis=1)
+    region.stop_replica(rank)
+    for _ in range(20):
+        region.run_for(1)
+        assert all(region.detector_plans[key].depth == 1 for key in region.list_rerouted())
+    assert (region.measure_delays(45, 63).reshape(100, -1).max(axis=1) < expected + 0.5).all()
+    assert not region.list_unrouted()
+
+
 def test_deep_tree_reverses_when_its_replica_dies():
-    region = start_region(FENCE)
+    region = start_region(FENCE, is_spread=True)
     region.stop_replica(0)
     region.run_for(15)
     assert not region.list_unrouted()
@@ -102,17 +150,19 @@ def test_one_way_cut_toward_the_parent_is_routed_around():
     assert not region.list_lost_readings()
 
 
-def test_detectors_leave_a_replica_that_is_not_serving():
-    region = start_region(SMALL)
-    region.replicas[1].is_serving = False
+@both_placements
+def test_detectors_leave_a_replica_that_is_not_serving(is_spread):
+    region, rank = start_region(SMALL, is_spread=is_spread), 1 if is_spread else 2
+    region.replicas[rank].is_serving = False
     region.run_for(30)
-    assert get_replica_address(0, 1) not in region.list_route_ends().values()
+    assert get_replica_address(0, rank) not in region.list_route_ends().values()
     region.drain()
     assert not region.list_lost_readings()
 
 
-def test_ten_minute_outage_is_backfilled_without_delaying_fresh_counts():
-    region = start_region(SMALL, LOSSLESS)
+@both_placements
+def test_ten_minute_outage_is_backfilled_without_delaying_fresh_counts(is_spread):
+    region = start_region(SMALL, LOSSLESS, is_spread=is_spread)
     region.isolate(region.detectors)
     region.run_for(600)
     region.isolate([])
@@ -227,8 +277,9 @@ def test_detectors_follow_a_step_of_the_regions_time(step_s):
     assert not region.list_lost_readings()
 
 
-def test_hotspot_with_burst_loss_and_a_dead_replica():
-    region = start_region(GRID, HARSH)
+@both_placements
+def test_hotspot_with_burst_loss_and_a_dead_replica(is_spread):
+    region = start_region(GRID, HARSH, is_spread=is_spread)
     region.rates_cps.update(dict.fromkeys(region.detectors, 100_000.0))
     region.stop_replica(2)
     region.run_for(60)
@@ -240,8 +291,9 @@ def test_hotspot_with_burst_loss_and_a_dead_replica():
     )
 
 
-def test_restarted_replica_learns_the_highest_commit_that_any_detector_saw():
-    region = start_region(SMALL)
+@both_placements
+def test_restarted_replica_learns_the_highest_commit_that_any_detector_saw(is_spread):
+    region = start_region(SMALL, is_spread=is_spread)
     for rank in range(3):
         region.stop_replica(rank)
     region.run_for(5)
@@ -276,9 +328,12 @@ def inject_random_fault(region):
             region.isolate(random.sample(sorted(region.detector_plans), random.choice([0, 3, 12])))
 
 
+@both_placements
 @pytest.mark.parametrize("seed", [*range(6), 1157])
-def test_random_faults_end_with_every_buffer_acknowledged(seed):
-    region = Region(plan_region(5, 5, 100.0), HARSH if seed % 2 else DEFAULT, seed)
+def test_random_faults_end_with_every_buffer_acknowledged(seed, is_spread):
+    region = Region(
+        plan_region(5, 5, 100.0, is_spread=is_spread), HARSH if seed % 2 else DEFAULT, seed
+    )
     for _ in range(60):
         region.run_for(region.random.choice([0, 1, 1, 2, 6]))
         inject_random_fault(region)

@@ -8,12 +8,12 @@ from gammamesh.model.errors import ProtocolError
 from gammamesh.model.intervals import subtract_intervals
 from gammamesh.model.reading import NO_READING
 from gammamesh.protocol.codec import mesh_uplink as uplink
-from gammamesh.protocol.codec.mesh_control import MAX_REQUEST_COUNT, SlotAck, decode_nack
-from gammamesh.protocol.link.port import Radio
+from gammamesh.protocol.codec.mesh_control import MAX_REQUEST_COUNT, Nack, SlotAck
+from gammamesh.protocol.link.port import FrameBuilder
 from gammamesh.protocol.mesh import backfill
-from gammamesh.protocol.mesh.child import ChildLink
+from gammamesh.protocol.mesh.child import MAX_NACK_ATTEMPTS, ChildLink
 from gammamesh.protocol.mesh.clock import MAX_BEACON_DELAY_S, MAX_CLOCK_ERROR_S, BeaconClock
-from gammamesh.protocol.mesh.queues import SendHistory
+from gammamesh.protocol.mesh.queues import SendHistory, SentBatch
 from gammamesh.protocol.mesh.recorder import Recorder
 from gammamesh.protocol.mesh.tags import Tagger
 from tests.protocol.mesh.region import HARSH, LOSSLESS, SITE_ORIGIN_S, Region, plan_region
@@ -81,35 +81,36 @@ def test_delayed_beacons_do_not_move_the_clock():
     assert clock.read_time(0.0) == 1000.0
 
 
-@given(st.lists(st.booleans(), min_size=1, max_size=60))
-def test_nacks_name_exactly_the_lost_messages(is_lost_flags):
-    link, lost, named = ChildLink(0.0), set(), set()
-    link.record_sequence(0, 0.0)
-    newest = 0
-    for number, is_lost in enumerate([*is_lost_flags, False], 1):
-        if is_lost and number - newest < 10:
-            lost.add(number)
-            continue
-        newest = number
-        assert link.record_sequence(number % 32, number)
-        for sequence in decode_nack(link.take_nack(number)):
-            named.add(number - (number - sequence) % 32)
-            assert not link.record_sequence(sequence, number)
-    assert named == lost
+@given(st.lists(st.tuples(st.booleans(), st.booleans()), min_size=1, max_size=80))
+def test_a_lost_batch_is_repeated_once_if_a_nack_for_it_arrives(losses):
+    """Each second, a batch and then the parent's frame are lost or not. Bursts last under 8 s."""
+    history, link, waiting, received = SendHistory(), ChildLink(0.0), [], []
+    link.record_sequence(0, 0.1)
+    for now, (is_lost, is_nack_lost) in enumerate([*losses, *[(False, False)] * 2], 1):
+        sequence, repaired_mask, readings = (
+            history.next_sequence,
+            history.repaired_mask,
+            [*waiting, now],
+        )
+        history.add_batch(SentBatch(now + 0.1, readings))
+        if not is_lost or now % 8 == 0:
+            link.record_sequence(sequence, now + 0.1, repaired_mask)
+            received += readings
+        waiting = []
+        if link.missing_mask or link.is_overdue(now + 0.2):
+            nack = link.take_nack(0, now + 0.2)
+            if not is_nack_lost or now % MAX_NACK_ATTEMPTS == 0:
+                waiting = [
+                    item for lost in history.take_lost(nack, now + 0.2) for item in lost.readings
+                ]
+    assert sorted(received) == list(range(1, len(losses) + 3))
 
 
-@pytest.mark.parametrize("lost_count", range(1, 32))
-def test_resends_never_pass_for_new_messages_and_cause_further_nacks(lost_count):
-    history, link, resends, resend_count = SendHistory(), ChildLink(0.0), [], 0
-    for number in range(120):
-        now = number / 4
-        message = history.add_message(uplink.ROUND, b"")
-        if not 0 < number <= lost_count:
-            for received in [message, *resends]:
-                link.record_sequence(received[0], now)
-            resends = history.list_messages(decode_nack(link.take_nack(now)))
-            resend_count += len(resends)
-    assert resend_count <= lost_count
+def test_an_overdue_nack_does_not_cover_a_batch_that_is_still_under_way():
+    history = SendHistory()
+    for now in (1, 2):
+        history.add_batch(SentBatch(now + 0.1, [now]))
+    assert history.take_lost(Nack(0, 0, 0, is_overdue=True), 2.05) == [SentBatch(1.1, [1])]
 
 
 @given(st.sets(st.integers(0, 300), min_size=1))
@@ -127,7 +128,7 @@ def test_backfill_stops_while_the_replica_has_a_backlog():
     scheduler, requested_count = backfill.BackfillScheduler(0.0), 0
     for now in range(0, 300, 3):
         scheduler.add_credit(backfill.MAX_PENDING_COUNT + 1, True, now)
-        requests = scheduler.plan_requests({slot: [(0, 9000)] for slot in range(9)}, 9000, now)
+        requests = scheduler.plan_requests([{slot: [(0, 9000)] for slot in range(9)}], 9000, now)
         requested_count += sum(b + 1 - a for runs in requests.values() for a, b in runs)
     assert 0 < requested_count <= backfill.MAX_CREDIT + backfill.MAX_RUN_S
 
@@ -138,17 +139,20 @@ def test_gateway_drops_future_seconds_and_foreign_slots():
     peer = min(region.replica_plans[0].link_keys)
     tagger = Tagger(region.detector_plans[1].tag_key)
     count = uplink.join_tagged_count(7, tagger.compute_count_tag(time_s, 7))
-    block = uplink.encode_block(time_s & uplink.TIME_CODE_MASK, {1: count, 500: 8})
-    assert gateway.receive(peer, b"\x01" + block, 0.0, time_s + 1.2) == ([(1, time_s, 7)], [])
-    assert gateway.receive(peer, b"\x02" + block, 0.0, time_s - 3) == ([], [])
+    time_code = time_s & uplink.TIME_CODE_MASK
+    batch = uplink.Batch(1, time_code, [(1, time_code, count), (500, time_code, 8)])
+    message = uplink.encode_batch(batch)
+    assert gateway.receive(peer, message, 0.0, time_s + 1.2)[:2] == ([(1, time_s, 7)], [])
+    assert gateway.receive(peer, message, 0.0, time_s - 3)[:2] == ([], [])
     records = uplink.encode_run_records(uplink.Run(1, time_s, [5] * 9), tagger.compute_run_tag)
     status = uplink.Status(1, False, time_s + 9, tagger.compute_floor_tag(time_s + 9))
     records.append(uplink.encode_status_record(status))
-    assert gateway.receive(peer, b"\x23" + b"".join(records), 0.0, time_s) == ([], [])
+    message = uplink.encode_batch(uplink.Batch(3, None, (), b"".join(records)))
+    assert gateway.receive(peer, message, 0.0, time_s)[:2] == ([], [])
 
 
 def test_second_is_complete_once_every_live_link_has_reported():
-    region = Region(plan_region(6, 6, 60.0), LOSSLESS)
+    region = Region(plan_region(6, 6, 60.0, is_spread=True), LOSSLESS)
     region.run_for(20)
     gateway = region.replicas[0].gateway
     assert not gateway.is_second_complete(SITE_ORIGIN_S + 19)
@@ -158,17 +162,17 @@ def test_second_is_complete_once_every_live_link_has_reported():
 
 @pytest.mark.parametrize("seed", range(4))
 def test_corrupt_messages_from_authentic_peers_never_crash_a_station(seed, monkeypatch):
-    random, send = Random(seed), Radio.send
+    random, add = Random(seed), FrameBuilder.add
 
-    def send_mutated(radio, peer, payload, *arguments):
+    def add_mutated(frame, peers, payload):
         data = bytearray(payload)
         if random.random() < 0.3:
             for _ in range(random.choice([1, 1, 4])):
                 data[random.randrange(len(data))] ^= 1 << random.randrange(8)
-            data = (data + random.randbytes(20))[: min(random.randrange(1, len(data) + 20), 233)]
-        return send(radio, peer, bytes(data), *arguments)
+            data = (data + random.randbytes(20))[: min(random.randrange(1, len(data) + 20), 200)]
+        return add(frame, peers, bytes(data))
 
-    monkeypatch.setattr(Radio, "send", send_mutated)
+    monkeypatch.setattr(FrameBuilder, "add", add_mutated)
     region = Region(plan_region(5, 5, 100.0), HARSH, seed, is_checked=False)
     region.run_for(100)
     assert all(station.radio.rejected_frame_count for station in region.replicas.values())

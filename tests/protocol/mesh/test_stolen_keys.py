@@ -1,6 +1,8 @@
 """The keys of one detector speak for no other detector, and not for the region."""
 
 from itertools import count
+from random import Random
+from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
@@ -8,8 +10,8 @@ from msgspec.structs import replace
 from gammamesh.model.address import is_detector
 from gammamesh.model.reading import LOG_START
 from gammamesh.protocol.codec.mesh_control import NO_EPOCH, SlotAck, Solicit, encode_solicit
-from gammamesh.protocol.codec.mesh_uplink import COUNT_TAG_MASK, TIME_CODE_MASK
-from gammamesh.protocol.mesh.authenticator import FORGERY_TIMEOUT_S
+from gammamesh.protocol.codec.mesh_uplink import COUNT_TAG_MASK, join_tagged_count
+from gammamesh.protocol.mesh.authenticator import FORGERY_TIMEOUT_S, RegionAuthenticator
 from gammamesh.protocol.mesh.beacon_filter import BeaconFilter
 from gammamesh.protocol.mesh.tags import derive_detector_key
 from tests.protocol.mesh import forgers
@@ -42,9 +44,9 @@ def test_counts_without_tags_read_as_a_silent_detector():
     assert region.list_forging_slots() == []
 
 
-@pytest.mark.parametrize("tags", [(0,), (1,), range(1, COUNT_TAG_MASK + 1)])
+@pytest.mark.parametrize("tags", [(0,), (1,), range(1, 16)])
 def test_injected_counts_displace_no_true_count(tags):
-    region, relay, child = forgers.start_region(forgers.CountInjector)
+    region, relay, child = forgers.start_region(forgers.CountInjector, is_spread=True)
     region.detectors[child].target_slot, region.detectors[child].tags = relay, tags
     region.run_for(60)
     assert region.list_forging_slots() == ([relay] if any(tags) else [])
@@ -52,14 +54,18 @@ def test_injected_counts_displace_no_true_count(tags):
     assert region.measure_delays(20, 65).max() < 10
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="1 first guess in 15 is right")
-def test_a_single_forged_count_with_a_rightly_guessed_tag_is_noticed():
-    region, relay, child = forgers.start_region(forgers.Forger)
-    time_s = SITE_ORIGIN_S + 21
-    forged = region.detectors[child]._tag_count(time_s, forgers.FORGED_COUNT)
-    region.detectors[relay]._transmitter.late.add_second(time_s & TIME_CODE_MASK, {child: forged})
-    region.run_for(3)
-    assert region.list_forging_slots() or count_forged_readings(region) == 0
+def test_a_guessed_tag_of_a_single_count_is_almost_never_right():
+    """With 4-bit tags, about 200 of these 3,000 first guesses entered the log."""
+    plans, random = plan_region(3, 3, 100.0), Random(0)
+    plan = plans[0][0]
+    peer, accepted_count = min(plan.link_keys), 0
+    for time_s in range(SITE_ORIGIN_S, SITE_ORIGIN_S + 3000):
+        authenticator = RegionAuthenticator(plan, SimpleNamespace(rejected_frame_count=0))
+        forged = join_tagged_count(forgers.FORGED_COUNT, random.randint(1, COUNT_TAG_MASK))
+        accepted = authenticator.select_readings(peer, [(1, time_s, forged)], 0.0)
+        assert accepted or authenticator.is_forging(peer, 0.0)
+        accepted_count += len(accepted)
+    assert accepted_count <= 5
 
 
 def start_replaced_detector(generation):
@@ -114,7 +120,7 @@ def test_a_relay_cannot_make_its_child_lose_an_uncommitted_reading(relay_class):
 
 def test_detectors_that_stop_counting_are_confirmed_without_waiting_for_their_turn():
     region = Region(plan_region(), LOSSLESS)
-    region.stop_replica(0)
+    region.stop_replica(2)
     region.run_for(60)
     region.drain(timeout_s=16)
 
@@ -182,7 +188,9 @@ def test_one_linked_detector_cannot_advance_the_time_of_restarted_replicas():
     forger, first, second, *_ = filter(is_detector, region.replica_plans[0].link_keys)
 
     def report_time(peer, *time_s):
-        gateway.receive(peer, encode_solicit(Solicit(NO_EPOCH, LOG_START, *time_s)), 0.0, None)
+        gateway.receive(
+            peer, encode_solicit(Solicit(0, 0, NO_EPOCH, LOG_START, *time_s)), 0.0, None
+        )
         return gateway.get_mesh_time(0.0)
 
     assert report_time(forger, 9000, 0) is None

@@ -95,6 +95,10 @@ class SeededRun:
         self._bad_clock_addresses: set[int] = set()
         self._random = random = Random(f"faults {seed}")
         spec = random.choices(list(SITE_WEIGHTS), list(SITE_WEIGHTS.values()))[0]
+        if seed % 2:
+            spec = spec._replace(spread_nodes=True)
+        else:  # Nodes share their heads only if they have several.
+            spec = spec._replace(node_link_count=max(spec.node_link_count, 2))
         size_limits = random.choice([DEFAULT_SIZE_LIMITS, SMALL_SIZE_LIMITS])
         self.cluster = Cluster(spec, seed, draw_radio_config(random), size_limits)
         self.events = [f"{spec}, {self.cluster.environment.config.radio}, {size_limits}"]

@@ -26,6 +26,7 @@ class SiteSpec(NamedTuple):
     layout: LayoutName = "grid"
     seed: int = 0
     shared_transmitter: bool = False
+    spread_nodes: bool = False
 
 
 class PreparedSite(NamedTuple):
@@ -45,6 +46,7 @@ def prepare_site(spec: SiteSpec) -> PreparedSite:
             detectors_per_region=spec.detectors_per_region,
             replica_count=spec.replica_count,  # type: ignore[arg-type]
             node_link_count=spec.node_link_count,
+            spread_nodes=spec.spread_nodes,
         ),
         radio=RadioConfig(shared_transmitter=spec.shared_transmitter),
     )

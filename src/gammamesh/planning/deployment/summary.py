@@ -77,7 +77,7 @@ def _describe_radio_risks(network: Network) -> Iterator[str]:
     spans_m = [pdist(topology.node_positions).max(initial=0) for topology in network.topologies]
     yield from format_names(
         f"Fusion nodes over {MAX_NODE_SPAN_M:g} m apart, perhaps across water; survey their "
-        "radio path, or plan smaller regions",
+        "radio path, or revise with --center",
         [
             f"region {region} ({span_m:.0f} m)"
             for region, span_m in enumerate(spans_m)

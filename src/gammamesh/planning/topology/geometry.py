@@ -7,6 +7,7 @@ from numpy.typing import NDArray
 from scipy.sparse import csr_array
 from scipy.sparse.csgraph import connected_components
 from scipy.spatial import KDTree
+from scipy.spatial.distance import cdist
 
 from gammamesh.model.site import Bounds, DetectorSpec
 
@@ -107,6 +108,23 @@ def label_graph(edges: Indexes, count: int) -> Indexes:
     row_starts = np.searchsorted(edges[0], np.arange(count + 1))
     graph = csr_array((np.ones(edges.shape[1]), edges[1], row_starts), shape=(count, count))
     return np.asarray(connected_components(graph, directed=False)[1], np.intp)
+
+
+def estimate_hop_diameter(points: Points, range_m: float) -> int:
+    """Return the hop count between the ends of the connected `points`, by two sweeps.
+
+    That is a lower bound of the graph's diameter, and exact for a tree or a chain.
+    """
+    in_range = cdist(points, points) <= range_m
+    start = hop_count = 0
+    for _ in range(2):
+        is_reached = is_frontier = np.arange(len(points)) == start
+        hop_count = -1
+        while is_frontier.any():
+            start, hop_count = int(is_frontier.argmax()), hop_count + 1
+            is_frontier = in_range[is_frontier].any(axis=0) & ~is_reached
+            is_reached = is_reached | is_frontier
+    return hop_count
 
 
 def compute_bounds(points: Points, margin_m: float = 0.0) -> Bounds:

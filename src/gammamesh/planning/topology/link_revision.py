@@ -8,12 +8,12 @@ from scipy.spatial.distance import cdist
 from gammamesh.model.config.planner import PlannerConfig
 from gammamesh.model.site import DetectorSpec
 from gammamesh.planning.topology.geometry import Points, get_points
+from gammamesh.planning.topology.nodes import place_nodes
 from gammamesh.planning.topology.region_topology import (
     RangeGraph,
     Topology,
     build_range_graph,
     complete_topology,
-    place_nodes,
 )
 
 
@@ -55,7 +55,7 @@ def revise_topology(
         if spec.index not in numbers and (moved := numbers_by_id.get(spec.id)) is not None:
             parents[moved] = [peer for peer in peers if peer < 0 and is_in_range[~peer, moved]]
     graph = build_range_graph(points, config.radio_range_m)
-    node_positions = _relocate_nodes(topology.node_positions, points, graph, config.radio_range_m)
+    node_positions = _relocate_nodes(topology.node_positions, points, graph, config)
     revised = complete_topology(points, graph, Topology(node_positions, parents), config)
     if not should_relink:
         # Added detectors have the highest numbers, so the others keep theirs.
@@ -72,11 +72,14 @@ def list_joined_links(topology: Topology) -> Iterator[tuple[int, int]]:
 
 
 def _relocate_nodes(
-    node_positions: list[tuple[float, float]], points: Points, graph: RangeGraph, range_m: float
+    node_positions: list[tuple[float, float]],
+    points: Points,
+    graph: RangeGraph,
+    config: PlannerConfig,
 ) -> list[tuple[float, float]]:
     """Move each node that reaches no detector to the planned position farthest from the others."""
     positions = np.array(node_positions)
-    choices = points[place_nodes(graph.costs, len(positions))]
-    for rank in np.flatnonzero(cdist(positions, points).min(axis=1) > range_m):
+    choices = points[place_nodes(points, graph.costs, config)]
+    for rank in np.flatnonzero(cdist(positions, points).min(axis=1) > config.radio_range_m):
         positions[rank] = choices[cdist(choices, positions).min(axis=1).argmax()]
     return [(x_m, y_m) for x_m, y_m in positions.tolist()]

@@ -8,24 +8,21 @@ from dataclasses import dataclass
 from typing import NamedTuple
 
 import numpy as np
-from numpy.typing import NDArray
 from scipy.spatial.distance import cdist
 
 from gammamesh.model.config.planner import PlannerConfig
 from gammamesh.planning.topology.geometry import Points
+from gammamesh.planning.topology.nodes import Matrix, add_heads, add_spare_heads, place_nodes
 
-MAX_CHILD_COUNT = 6
-"""A relay acknowledges each child from its one transmit budget. The limit is exceeded only for
-a detector that has no other relay."""
-MIN_LINK_COUNT = 8
-"""All 8 peers are among a random 30% of failed detectors with probability 7e-5."""
+MIN_LINK_COUNT = 10
+"""All 10 peers are among a random 30% of failed detectors with probability 6e-6."""
 MAX_LINK_COUNT = 16
 """Applies to backup links, not to those that the tree or a node failure requires."""
+MAX_RELAY_LINK_COUNT = 24
+"""Applies instead to the links that give a deeper detector a choice of relays."""
 UPLINK_CHOICE_COUNT = 3
 EDGE_NEIGHBOR_COUNT = 20
 """A detector with fewer detectors in range is at a region's edge, or on a quay."""
-
-Matrix = NDArray[np.float32]
 
 
 class Topology(NamedTuple):
@@ -61,7 +58,7 @@ class RangeGraph:
 def plan_topology(points: Points, config: PlannerConfig) -> Topology:
     """Plan the links of the mutually reachable detectors at `points`."""
     graph = build_range_graph(points, config.radio_range_m)
-    node_points = points[place_nodes(graph.costs, config.replica_count)]
+    node_points = points[place_nodes(points, graph.costs, config)]
     unlinked = Topology([(x_m, y_m) for x_m, y_m in node_points.tolist()], [[] for _ in points])
     return complete_topology(points, graph, unlinked, config)
 
@@ -71,12 +68,19 @@ def complete_topology(
 ) -> Topology:
     """Add the links that `existing` lacks. Its nodes, links and intact routes are kept."""
     in_range = cdist(existing.node_positions, points) <= config.radio_range_m
-    roots = [
+    linked = [
         [detector for detector, peers in enumerate(existing.parents) if ~rank in peers]
         for rank in range(len(in_range))
     ]
-    _add_roots(graph.costs, in_range, roots, config.node_link_count)
-    return Topology(existing.node_positions, _link_detectors(graph, roots, existing.parents))
+    roots = [[head for head in heads if existing.parents[head][0] < 0] for heads in linked]
+    add_heads(graph.costs, in_range, roots, config)
+    linked = [
+        list(dict.fromkeys(heads + others)) for heads, others in zip(roots, linked, strict=True)
+    ]
+    add_spare_heads(graph.costs, in_range, linked, config)
+    return Topology(
+        existing.node_positions, _link_detectors(graph, roots, linked, existing.parents)
+    )
 
 
 def build_range_graph(points: Points, range_m: float) -> RangeGraph:
@@ -98,74 +102,32 @@ def build_range_graph(points: Points, range_m: float) -> RangeGraph:
     return RangeGraph(neighbors, costs)
 
 
-def place_nodes(costs: Matrix, node_count: int) -> list[int]:
-    """Return the detectors that the fusion nodes stand beside: k-medoids under `costs`."""
-    medoids = [int(costs.sum(axis=1).argmax())]
-    while len(medoids) < node_count:
-        medoids.append(int(costs[medoids].min(axis=0).argmax()))
-    for _ in range(10):
-        membership = np.eye(node_count, dtype=np.float32)[costs[medoids].argmin(axis=0)]
-        updated = (costs @ membership).argmin(axis=0).tolist()
-        if updated == medoids:
-            break
-        medoids = updated
-    return medoids
-
-
-def _add_roots(
-    costs: Matrix, in_range: NDArray[np.bool_], roots: list[list[int]], link_count: int
-) -> None:
-    """Extend each node's linked detectors by greedy facility location, with the nodes in turn.
-
-    A node takes a detector that another node has only when no other is left in its range.
-    """
-    candidates = [np.flatnonzero(row) for row in in_range]
-    candidate_costs = [costs[indexes] for indexes in candidates]
-    nearest_costs = np.full(len(costs), costs.max(), np.float32)
-    penalty = float(costs.max()) * len(costs) + 1
-    penalties = np.zeros((len(roots), len(costs)))
-
-    def mark_root(rank: int, root: int) -> None:
-        penalties[:, root] += penalty
-        penalties[rank, root] = np.inf
-        np.minimum(nearest_costs, costs[root], out=nearest_costs)
-
-    for rank, linked in enumerate(roots):
-        for root in linked:
-            mark_root(rank, root)
-    for _ in range(link_count):
-        for rank, indexes in enumerate(candidates):
-            if len(roots[rank]) < min(len(indexes), link_count):
-                totals = np.minimum(candidate_costs[rank], nearest_costs).sum(axis=1)
-                roots[rank].append(int(indexes[(totals + penalties[rank, indexes]).argmin()]))
-                mark_root(rank, roots[rank][-1])
-
-
 def _grow_tree(
     graph: RangeGraph, roots: list[list[int]], links: list[set[int]], tree: Tree
 ) -> Tree:
     """Attach the detectors of depth 0 in `tree`, level by level, each to the least loaded relay.
 
-    A relay that the detector already has in `links` is preferred to a new one.
+    A relay that the detector already has in `links` is preferred to a new one. A detector that is
+    linked to several nodes takes the highest rank, which is the least likely to lead.
     """
     parents, depths, ranks = tree
-    for turn in range(max(map(len, roots))):
-        for rank, linked in enumerate(roots):
-            if turn < len(linked) and depths[root := linked[turn]] != 1:
+    for rank, linked in reversed(list(enumerate(roots))):
+        for root in linked:
+            if depths[root] != 1:
                 parents[root], depths[root], ranks[root] = ~rank, 1, rank
     child_counts = [0] * len(parents)
     for parent, depth in zip(parents, depths, strict=True):
         if depth > 1:
             child_counts[parent] += 1
     pending = [detector for detector, depth in enumerate(depths) if not depth]
-    child_limit, level = MAX_CHILD_COUNT, 1
-    while pending:
+    level = 1
+    while pending and level <= max(depths):
         choices = {
             detector: [peer for peer in graph.neighbors[detector] if depths[peer] == level]
             for detector in pending
         }
         for detector in sorted(pending, key=lambda detector: len(choices[detector])):
-            if relays := [peer for peer in choices[detector] if child_counts[peer] < child_limit]:
+            if relays := choices[detector]:
                 linked_relays = [peer for peer in relays if peer in links[detector]]
                 parent = min(linked_relays or relays, key=child_counts.__getitem__)
                 child_counts[parent] += 1
@@ -173,10 +135,6 @@ def _grow_tree(
                 ranks[detector] = ranks[parent]
         pending = [detector for detector in pending if not depths[detector]]
         level += 1
-        if level > max(depths):
-            if not any(depths[peer] for detector in pending for peer in graph.neighbors[detector]):
-                break
-            child_limit, level = child_limit + 1, 1
     return tree
 
 
@@ -194,11 +152,14 @@ def _trace_routes(existing: list[list[int]]) -> Tree:
 
 
 def _link_detectors(
-    graph: RangeGraph, roots: list[list[int]], existing: list[list[int]]
+    graph: RangeGraph,
+    roots: list[list[int]],
+    node_links: list[list[int]],
+    existing: list[list[int]],
 ) -> list[list[int]]:
     """Return each detector's ranked links.
 
-    They are its tree edge, its `existing` links, its direct links to other nodes, its edge in
+    They are its tree edge, its `existing` links, its other links in `node_links`, its edge in
     the tree that replaces a failed node's, and backups.
     """
     links = [set(peers) for peers in existing]
@@ -214,7 +175,7 @@ def _link_detectors(
     for detector, parent in enumerate(tree.parents):
         add_uplink(detector, parent)
         uplinks[detector] += existing[detector]
-    for rank, linked in enumerate(roots):
+    for rank, linked in reversed(list(enumerate(node_links))):
         for root in linked:
             add_uplink(root, ~rank)
     for failed in range(len(roots)):
@@ -261,12 +222,13 @@ def _add_backup_links(graph: RangeGraph, tree: Tree, links: list[set[int]]) -> N
     for detector, peers in enumerate(neighbors):
         relays = [peer for peer in peers if depths[peer] < depths[detector]]
         other_count = len(links[detector].difference(relays))
-        extend_links(detector, relays, other_count + UPLINK_CHOICE_COUNT)
+        extend_links(detector, relays, other_count + UPLINK_CHOICE_COUNT, MAX_RELAY_LINK_COUNT)
     for detector, peers in enumerate(neighbors):
         extend_links(detector, peers, MIN_LINK_COUNT)
     # A detector that is added at the edge finds all of its neighbors at the limit.
     for detector, peers in enumerate(neighbors):
-        extend_links(detector, peers, UPLINK_CHOICE_COUNT, MAX_LINK_COUNT + UPLINK_CHOICE_COUNT)
+        max_peer_link_count = MAX_RELAY_LINK_COUNT + UPLINK_CHOICE_COUNT
+        extend_links(detector, peers, UPLINK_CHOICE_COUNT, max_peer_link_count)
 
 
 def _rank_backups(tree: Tree, detector: int, peers: set[int]) -> list[int]:

@@ -1,5 +1,6 @@
 """Division of a site into regions: rectangles, the owner of each detector, and halos."""
 
+import math
 from collections.abc import Sequence
 
 import numpy as np
@@ -13,6 +14,7 @@ from gammamesh.planning.topology.geometry import (
     Indexes,
     Points,
     compute_bounds,
+    estimate_hop_diameter,
     find_near_rectangle,
     group_indexes,
     label_components,
@@ -109,8 +111,22 @@ def create_tile(points: Points, bounds: Bounds, range_m: float) -> Tile:
 def divide_into_regions(
     points: Points, tile: Tile, config: PlannerConfig, min_count: int = 1
 ) -> list[Tile]:
+    """Return tiles of about `detectors_per_region`, or smaller ones where routes would be long."""
     tile_count = max(min_count, round(len(tile.members) / config.detectors_per_region))
-    return divide_tile(points, tile, tile_count)
+    parts = divide_tile(points, tile, tile_count)
+    return [short for part in parts for short in _limit_routes(points, part, config)]
+
+
+def _limit_routes(points: Points, tile: Tile, config: PlannerConfig) -> list[Tile]:
+    """Divide `tile` until its center is at most about `max_hop_count` hops from its ends."""
+    connected = points[_find_largest_component(points, tile, config.radio_range_m)]
+    hop_count = estimate_hop_diameter(connected, config.radio_range_m)
+    # A node stands beside the center, which leaves it a hop of margin on one side.
+    part_count = math.ceil(hop_count / (2 * config.max_hop_count - 1))
+    parts = divide_tile(points, tile, max(min(part_count, len(connected) // MIN_ISLAND_SIZE), 1))
+    if len(parts) == 1:
+        return parts
+    return [short for part in parts for short in _limit_routes(points, part, config)]
 
 
 def assign_tiles(points: Points, tiles: list[Tile], range_m: float) -> tuple[list[Tile], Indexes]:

@@ -66,15 +66,20 @@ def revise_network(
     should_relink: bool = False,
     config: Config | None = None,
     reset_ids: Collection[str] = (),
+    centered_regions: Collection[int] = (),
 ) -> tuple[Network, Changes]:
     """Return the next revision of `network`, with the detectors of `site`.
 
     A region is split if it is full or in `split_regions`. `should_relink` turns joined links into
     planned ones, which changes their relays' plans. `config` replaces that of `network`.
     The detectors in `reset_ids` get new indexes and slots, and so learn new backgrounds.
+    The nodes and links of `centered_regions` are planned anew.
     """
+    _check_regions("--split", split_regions, network)
+    _check_regions("--center", centered_regions, network)
     config = config or network.config
     is_retuned = config.detection != network.config.detection
+    network = structs.replace(network, config=config)
     previous = {spec.id: spec for layout in network.layouts for spec in list_active_specs(layout)}
     specs = _match_detectors(site, previous)
     points = get_points(specs)
@@ -95,11 +100,13 @@ def revise_network(
                 index_count += 1
             active.append(spec)
     layouts = _revise_slots(network, layouts, active, reset_ids)
-    topologies = [_revise_links(network, layout, should_relink) for layout in layouts]
+    topologies = [
+        _revise_links(network, layout, should_relink, layout.region in centered_regions)
+        for layout in layouts
+    ]
     revision = network.revision + 1
     revised = structs.replace(
         network,
-        config=config,
         layouts=tuple(layouts),
         topologies=tuple(topologies),
         unreachable_ids=list_unreachable_ids(site, layouts),
@@ -126,6 +133,12 @@ def revise_network(
         outside_ids=[active[row].id for row in outside_rows.tolist()],
         parent_regions=parent_regions,
     )
+
+
+def _check_regions(option: str, regions: Collection[int], network: Network) -> None:
+    region_count = len(network.layouts)
+    if unknown := [region for region in regions if not 0 <= region < region_count]:
+        raise InputError(f"{option} {unknown[0]}: regions are 0 to {region_count - 1}")
 
 
 def _match_detectors(site: Site, previous: dict[str, DetectorSpec]) -> list[DetectorSpec]:
@@ -243,8 +256,6 @@ def _split_regions(
     The parts divide their parent's budget share, so that no distant region's plan changes.
     """
     region_count = len(network.layouts)
-    if unknown := [region for region in split_regions if not 0 <= region < region_count]:
-        raise InputError(f"--split {unknown[0]}: regions are 0 to {region_count - 1}")
     parent_regions = {}
     for region, members in enumerate(group_indexes(owners, region_count)):
         if len(members) <= MAX_REGION_SIZE and region not in split_regions:
@@ -311,8 +322,12 @@ def _revise_slots(
     ]
 
 
-def _revise_links(network: Network, layout: RegionLayout, should_relink: bool) -> Topology:
+def _revise_links(
+    network: Network, layout: RegionLayout, should_relink: bool, is_centered: bool
+) -> Topology:
     specs, config = list_active_specs(layout), network.config.planner
+    if is_centered:
+        return plan_topology(get_points(specs), structs.replace(config, spread_nodes=False))
     if layout.region >= len(network.layouts):
         return plan_topology(get_points(specs), config)
     old_layout = network.layouts[layout.region]

@@ -1,24 +1,24 @@
-"""Mesh messages for acknowledgement, hop recovery and routing. docs/protocol.md specifies them."""
+"""Mesh messages for acknowledgement, hop recovery, routing and queries. See docs/protocol.md."""
 
 from collections.abc import Sequence
-from functools import partial
 from typing import NamedTuple
 
 from gammamesh.model.errors import ProtocolError
 from gammamesh.model.intervals import Interval
 from gammamesh.model.reading import LogPosition
 from gammamesh.protocol.codec.bits import BitReader, BitWriter, decode_zigzag, encode_zigzag
-from gammamesh.protocol.codec.frame import MAX_FRAME_PAYLOAD_BYTES
 from gammamesh.protocol.codec.mesh_uplink import (
     ACK,
     MAX_SLOT,
     NACK,
+    NACK_WINDOW,
+    QUERY,
     SEQUENCE_MASK,
+    SLOT_ORDER,
     SOLICIT,
     TAG_BITS,
     WITNESS_TAG_BITS,
     Witness,
-    encode_in_parts,
     get_gap_order,
     read_optional,
     read_position,
@@ -41,7 +41,8 @@ MAX_TIME_S = 2**40
 """Bounds every time and duration, so that their sums and differences can be encoded again."""
 NO_EPOCH = -1
 NO_ROUTE = 15
-NACK_WINDOW = 15
+TOKEN_BITS = 8
+MAX_QUERY_BYTES = 120
 MAX_REQUEST_COUNT = 4
 MAX_REQUEST_S = 256
 
@@ -74,14 +75,14 @@ class SlotAck(NamedTuple):
 
 
 class Ack(NamedTuple):
-    """A parent's message to a child, and its offer to a detector that solicits a route.
+    """A parent's message to its children, and its offer to detectors that solicit a route.
 
     `beacon` is the region's time when transmission starts and `epoch` its time when a replica
     issued this route, both in ticks. `hop_count` is the sender's distance from that replica, at
-    most 14, or `NO_ROUTE`. A busy route acknowledges only every second period.
+    most 14, or `NO_ROUTE`. A replica `is_busy` while it leads, a relay if its route is overloaded.
     `witness` is the highest commit that the sender knows. `time_correction_s` is the region's log
     time less site time. Every other time in the mesh is log time. Only a replica sends a
-    `witness_tag`.
+    `witness_tag`. `echoes` has the (slot, token) of each solicitation that this answers.
     """
 
     beacon: int
@@ -93,19 +94,44 @@ class Ack(NamedTuple):
     slot_acks: Sequence[SlotAck]
     time_correction_s: int = 0
     witness_tag: int = 0
+    echoes: Sequence[tuple[int, int]] = ()
 
 
 class Solicit(NamedTuple):
-    """A request for a route newer than `epoch`.
+    """The request of the detector in `slot` for a route newer than `epoch`.
 
-    A detector that has a log time tells it to replicas, to a tick, with its `time_correction_s`.
+    An answer that repeats `token` bounds the delay of its beacon. A detector that has a log time
+    tells it to replicas, to a tick, with its `time_correction_s`.
     """
 
+    slot: int
+    token: int
     epoch: int
     witness: LogPosition
     time_s: float | None = None
     time_correction_s: int = 0
     witness_tag: int = 0
+
+
+class Nack(NamedTuple):
+    """Which batches a parent lacks from the child in `slot`, whose newest it has is `sequence`.
+
+    Bit i of `missing_mask` stands for `sequence - 1 - i`. `is_overdue` stands for all later ones.
+    """
+
+    slot: int
+    sequence: int
+    missing_mask: int
+    is_overdue: bool = False
+
+
+class Query(NamedTuple):
+    """Opaque `data` for the detector in `slot`, or with `is_answer` from it, under its `tag`."""
+
+    slot: int
+    data: bytes
+    is_answer: bool = False
+    tag: int = 0
 
 
 def _write_correction(writer: BitWriter, correction_s: int) -> None:
@@ -121,11 +147,11 @@ def _read_correction(reader: BitReader) -> int:
     return correction_s
 
 
-def _write_proofs(writer: BitWriter, ack: Ack, slot_acks: Sequence[SlotAck]) -> None:
+def _write_proofs(writer: BitWriter, ack: Ack) -> None:
     """A proof omits its witness and correction if the previous one, or `ack`, has the same."""
     write_optional(writer, ack.witness_tag, WITNESS_TAG_BITS)
     previous = Witness(ack.witness, ack.witness_tag), ack.time_correction_s
-    for slot_ack in slot_acks:
+    for slot_ack in ack.slot_acks:
         write_optional(writer, slot_ack.proof.tag if slot_ack.proof else 0, TAG_BITS)
         if slot_ack.proof is None:
             continue
@@ -160,13 +186,18 @@ def _read_proofs(reader: BitReader, ack: Ack) -> Ack:
     return ack._replace(slot_acks=slot_acks, witness_tag=witness_tag)
 
 
-def _encode_ack_part(ack: Ack, slot_acks: Sequence[SlotAck]) -> bytes:
-    beacon, epoch, hop_count, is_serving, is_busy, witness, _, correction_s, witness_tag = ack
+def encode_ack(ack: Ack) -> bytes:
+    """`ack.slot_acks` ascend by slot."""
+    beacon, epoch, hop_count, is_serving, is_busy, witness, slot_acks, correction_s = ack[:8]
     age = min(max(beacon - epoch, 0), AGE_MASK)
     flags = (ACK | hop_count << 1 | is_serving) << 1 | is_busy
     writer = BitWriter()
     writer.write_bits((flags << EPOCH_BITS | epoch) << AGE_BITS | age, ACK_HEADER_BITS)
     write_position(writer, witness)
+    writer.write_unsigned(len(ack.echoes))
+    for slot, token in ack.echoes:
+        writer.write_unsigned(slot, SLOT_ORDER)
+        writer.write_bits(token, TOKEN_BITS)
     writer.write_unsigned(len(slot_acks), 1)
     order, next_slot, previous_head_s = get_gap_order(len(slot_acks)), 0, epoch // TICKS_PER_S
     for slot, head_s, awaited, requests, _ in slot_acks:
@@ -179,17 +210,12 @@ def _encode_ack_part(ack: Ack, slot_acks: Sequence[SlotAck]) -> bytes:
             for first_s, last_s in requests if awaited is None else (awaited, *requests):
                 writer.write_signed(head_s - last_s, 4)
                 writer.write_unsigned(last_s - first_s, 3)
-    has_tags = witness_tag or any(slot_ack.proof for slot_ack in slot_acks)
+    has_tags = ack.witness_tag or any(slot_ack.proof for slot_ack in slot_acks)
     if correction_s or has_tags:
         _write_correction(writer, correction_s)
     if has_tags:
-        _write_proofs(writer, ack, slot_acks)
+        _write_proofs(writer, ack)
     return writer.to_bytes()
-
-
-def encode_ack(ack: Ack) -> list[bytes]:
-    """Return as many messages as `ack.slot_acks`, which ascend by slot, need."""
-    return encode_in_parts(ack.slot_acks, partial(_encode_ack_part, ack), MAX_FRAME_PAYLOAD_BYTES)
 
 
 def _read_interval(reader: BitReader, head_s: int, max_length_s: int) -> Interval:
@@ -209,6 +235,10 @@ def decode_ack(payload: bytes) -> Ack:
     header = reader.read_bits(ACK_HEADER_BITS)
     flags, epoch = header >> EPOCH_BITS + AGE_BITS, header >> AGE_BITS & EPOCH_MASK
     witness = read_position(reader)
+    echoes = tuple(
+        (reader.read_unsigned(SLOT_ORDER), reader.read_bits(TOKEN_BITS))
+        for _ in range(reader.read_unsigned())
+    )
     slot_count = reader.read_unsigned(1)
     order, slot, head_s, slot_acks = get_gap_order(slot_count), -1, epoch // TICKS_PER_S, []
     for _ in range(slot_count):
@@ -221,13 +251,16 @@ def decode_ack(payload: bytes) -> Ack:
     beacon, hop_count = epoch + (header & AGE_MASK), flags >> 2 & NO_ROUTE
     correction_s = _read_correction(reader)
     is_serving, is_busy = flags & 2 > 0, flags & 1 > 0
-    ack = Ack(beacon, epoch, hop_count, is_serving, is_busy, witness, slot_acks, correction_s)
+    route = beacon, epoch, hop_count, is_serving, is_busy
+    ack = Ack(*route, witness, slot_acks, correction_s, 0, echoes)
     return _read_proofs(reader, ack) if reader.remaining_bit_count >= TAG_BITS else ack
 
 
 def encode_solicit(solicit: Solicit) -> bytes:
     writer = BitWriter()
     writer.write_bits(SOLICIT, 8)
+    writer.write_bits(solicit.token, TOKEN_BITS)
+    writer.write_unsigned(solicit.slot, SLOT_ORDER)
     write_integer(writer, solicit.epoch)
     write_position(writer, solicit.witness)
     if solicit.time_s is not None or solicit.witness_tag:
@@ -244,6 +277,7 @@ def encode_solicit(solicit: Solicit) -> bytes:
 
 def decode_solicit(payload: bytes) -> Solicit:
     reader = BitReader(payload[1:])
+    token, slot = reader.read_bits(TOKEN_BITS), read_count(reader, MAX_SLOT, SLOT_ORDER)
     epoch, witness = read_integer(reader), read_position(reader)
     time_s: float | None = None
     correction_s = 0
@@ -251,22 +285,42 @@ def decode_solicit(payload: bytes) -> Solicit:
         time_s, correction_s = read_integer(reader), read_integer(reader)
         if code := read_optional(reader, FRACTION_BITS):
             time_s += code / TICKS_PER_S - 0.5
-    return Solicit(epoch, witness, time_s, correction_s, read_trailer(reader, WITNESS_TAG_BITS))
+    witness_tag = read_trailer(reader, WITNESS_TAG_BITS)
+    return Solicit(slot, token, epoch, witness, time_s, correction_s, witness_tag)
 
 
-def encode_nack(newest_sequence: int, missing_mask: int) -> bytes:
-    """Bit i of `missing_mask` asks for the message `newest_sequence - 1 - i`."""
-    size = (missing_mask.bit_length() + 7) // 8
-    return (NACK | newest_sequence).to_bytes(1) + missing_mask.to_bytes(size)
+def encode_nacks(nacks: Sequence[Nack]) -> bytes:
+    """The header's argument is the number of `nacks`, 1 to 32, less 1."""
+    writer = BitWriter()
+    writer.write_bits(NACK | len(nacks) - 1, 8)
+    for slot, sequence, missing_mask, is_overdue in nacks:
+        writer.write_unsigned(slot, SLOT_ORDER)
+        writer.write_bits(sequence << 1 | is_overdue, SEQUENCE_MASK.bit_length() + 1)
+        writer.write_unsigned(missing_mask, 1)
+    return writer.to_bytes()
 
 
-def decode_nack(payload: bytes) -> list[int]:
-    """Return the missing sequence numbers, oldest first."""
-    missing_mask = int.from_bytes(payload[1:])
-    if missing_mask >> NACK_WINDOW:
-        raise ProtocolError(f"NACK mask {missing_mask:#x} exceeds {NACK_WINDOW} bits")
-    return [
-        payload[0] - 1 - index & SEQUENCE_MASK
-        for index in reversed(range(missing_mask.bit_length()))
-        if missing_mask >> index & 1
-    ]
+def decode_nacks(payload: bytes) -> list[Nack]:
+    reader, nacks = BitReader(payload), []
+    for _ in range((reader.read_bits(8) & SEQUENCE_MASK) + 1):
+        slot = read_count(reader, MAX_SLOT, SLOT_ORDER)
+        code = reader.read_bits(SEQUENCE_MASK.bit_length() + 1)
+        missing_mask = read_count(reader, (1 << NACK_WINDOW) - 1, 1)
+        nacks.append(Nack(slot, code >> 1, missing_mask, code & 1 > 0))
+    return nacks
+
+
+def encode_query(query: Query) -> bytes:
+    if len(query.data) > MAX_QUERY_BYTES:
+        raise ValueError(f"query data of {len(query.data)} bytes exceeds {MAX_QUERY_BYTES}")
+    header = (QUERY | query.is_answer).to_bytes(1) + query.slot.to_bytes(2)
+    return header + (query.tag.to_bytes(TAG_BITS // 8) if query.is_answer else b"") + query.data
+
+
+def decode_query(payload: bytes) -> Query:
+    reader = BitReader(payload)
+    is_answer, slot = reader.read_bits(8) & 1 > 0, reader.read_bits(16)
+    tag = reader.read_bits(TAG_BITS) if is_answer else 0
+    if len(data := reader.read_remaining_bytes()) > MAX_QUERY_BYTES:
+        raise ProtocolError(f"query data of {len(data)} bytes exceeds {MAX_QUERY_BYTES}")
+    return Query(slot, data, is_answer, tag)

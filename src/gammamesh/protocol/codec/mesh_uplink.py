@@ -1,51 +1,83 @@
 """Mesh messages that carry readings toward a replica. docs/protocol.md specifies them.
 
-The first byte of every mesh message is `kind:3 argument:5`. For ROUND and RECORDS the argument is
-the hop's sequence number.
+The first byte of every mesh message is `kind:3 argument:5`. For these messages the argument is the
+hop's sequence number.
 """
 
 from collections.abc import Callable, Sequence
 from operator import attrgetter
 from typing import NamedTuple, TypeVar
 
+from gammamesh.model.address import MAX_REPLICA_COUNT
 from gammamesh.model.errors import ProtocolError
 from gammamesh.model.reading import MAX_COUNT, LogPosition
-from gammamesh.protocol.codec.bits import BitReader, BitWriter
-from gammamesh.protocol.codec.frame import MAX_FRAME_PAYLOAD_BYTES
+from gammamesh.protocol.codec.bits import BitReader, BitWriter, decode_zigzag, encode_zigzag
 from gammamesh.protocol.codec.numbers import read_count, read_integer, write_integer
 
 KIND_MASK = 0xE0
 SEQUENCE_MASK = 0x1F
-ROUND, RECORDS, NACK, SOLICIT, ACK = 0x00, 0x20, 0x40, 0x60, 0x80
+ROUND, BATCH, NACK, SOLICIT, ACK, QUERY, COUNT = range(0, 0xE0, 0x20)
+COUNT_ACK_FLAG = 0x20
+"""COUNT takes the last two kinds. This bit between them requests an ACK."""
 
-LATE_RECORD, RUN_RECORD, STATUS_RECORD, WITNESS_RECORD = 0x00, 0x40, 0x80, 0xC0
+RUN_RECORD, STATUS_RECORD, WITNESS_RECORD = 0x40, 0x80, 0xC0
 MAX_RECORD_BODY_BYTES = 64
-MAX_BODY_BYTES = MAX_FRAME_PAYLOAD_BYTES - 1
+NACK_WINDOW = 15
+RANK_BITS = 3
 
 TIME_CODE_BITS = 20
 TIME_CODE_MASK = (1 << TIME_CODE_BITS) - 1
-"""A block's time code is its second modulo 2**20, which repeats after 12 days."""
+"""A time code is a second modulo 2**20, which repeats after 12 days."""
+SHORT_TIME_CODE_BITS = 12
+SHORT_TIME_CODE_MASK = (1 << SHORT_TIME_CODE_BITS) - 1
+COUNT_HEADER_BYTES = 4
 MAX_SLOT = 0xFFFF
 SLOT_ORDER = 6
 BASE_ORDER = 5
 ORDER_BITS = 5
 TAG_BITS = NONCE_BITS = 32
 WITNESS_TAG_BITS = 40
-COUNT_TAG_BITS = 4
+COUNT_TAG_BITS = 12
 COUNT_TAG_MASK = (1 << COUNT_TAG_BITS) - 1
 COUNT_TAG_SHIFT = 32
 
 Item = TypeVar("Item")
 
 
-Block = tuple[int, list[int], list[int]]
-"""(time_code, ascending slots, tagged counts): one second of several detectors."""
+CodedReading = tuple[int, int, int]
+"""(slot, time_code, tagged count)."""
 
 
-class Late(NamedTuple):
-    """Readings that missed their round, as (slot, time_code, tagged count)."""
+class Addressees(NamedTuple):
+    """The replicas that a head sends to, as a bit mask of ranks, and the rank of its parent."""
 
-    readings: list[tuple[int, int, int]]
+    rank_mask: int
+    parent_rank: int
+
+
+class Batch(NamedTuple):
+    """What a detector sends its parent in one frame. `readings` are sorted, `records` encoded.
+
+    A round is the batch that ends the second `time_code`. Any other has `time_code` None. Bit i of
+    `repaired_mask` says that the content of batch `sequence - 1 - i` has been queued again.
+    """
+
+    sequence: int
+    time_code: int | None
+    readings: Sequence[CodedReading]
+    records: bytes = b""
+    requests_ack: bool = False
+    repaired_mask: int = 0
+    addressees: Addressees | None = None
+
+
+class Count(NamedTuple):
+    """A round of only the sender's own reading. The parent completes its slot and time code."""
+
+    sequence: int
+    short_time_code: int
+    tagged_count: int
+    requests_ack: bool = False
 
 
 class Run(NamedTuple):
@@ -77,7 +109,7 @@ class Witness(NamedTuple):
     tag: int = 0
 
 
-Record = Late | Run | Status | Witness
+Record = Run | Status | Witness
 
 
 def join_tagged_count(count: int, tag: int) -> int:
@@ -91,10 +123,10 @@ def split_tagged_count(tagged_count: int) -> tuple[int, int]:
     return tagged_count - (tag << COUNT_TAG_SHIFT), tag
 
 
-def subtract_time_codes(time_code: int, reference: int) -> int:
+def subtract_time_codes(time_code: int, reference: int, mask: int = TIME_CODE_MASK) -> int:
     """Return the difference of least magnitude. Either argument may be a whole time."""
-    half = 1 << TIME_CODE_BITS - 1
-    return (time_code - reference + half & TIME_CODE_MASK) - half
+    half = mask + 1 >> 1
+    return (time_code - reference + half & mask) - half
 
 
 def encode_in_parts(
@@ -120,32 +152,44 @@ def get_gap_order(slot_count: int) -> int:
 # its width, which takes half the time of a `BitWriter` or `BitReader` call for each code.
 
 
-def _encode_slots(slots: Sequence[int]) -> tuple[int, int]:
-    """Return (bits, width) of the gaps between the ascending `slots`."""
-    order = get_gap_order(len(slots))
-    bias, bits, total_width, next_slot = 1 << order, 0, 0, 0
-    for slot in slots:
-        code = slot - next_slot + bias
-        width = 2 * code.bit_length() - order - 1
-        bits, total_width, next_slot = bits << width | code, total_width + width, slot + 1
+def _encode_keys(readings: Sequence[CodedReading], time_code: int) -> tuple[int, int]:
+    """Return (bits, width) of each reading's steps from the previous slot and time code."""
+    order = get_gap_order(len(readings))
+    bias, bits, total_width, previous_slot = 1 << order, 0, 0, 0
+    for slot, next_code, _ in readings:
+        code, time_step_code = slot - previous_slot + bias, 1
+        if next_code != time_code:
+            time_step_code += encode_zigzag(subtract_time_codes(next_code, time_code))
+        width, step_width = 2 * code.bit_length() - order - 1, 2 * time_step_code.bit_length() - 1
+        bits = (bits << width | code) << step_width | time_step_code
+        total_width, previous_slot, time_code = total_width + width + step_width, slot, next_code
     return bits, total_width
 
 
-def _decode_slots(bits: int, width: int, slot_count: int) -> tuple[list[int], int, int]:
-    """Invert `_encode_slots`. Return the slots, and the bits and width that follow them."""
-    order = get_gap_order(slot_count)
-    bias, slot, slots = (1 << order) - 1, -1, []
-    for _ in range(slot_count):
-        width = 2 * bits.bit_length() - width - order - 1
-        if width < 0:
-            raise ProtocolError(f"message ends within its {slot_count} slots")
-        code = bits >> width
-        bits ^= code << width
-        slot += code - bias
-        slots.append(slot)
+def _decode_keys(
+    bits: int, width: int, length: int, time_code: int
+) -> tuple[list[int], list[int], int, int]:
+    """Invert `_encode_keys`. Return slots, time codes, and the bits and width that follow them."""
+    order = get_gap_order(length)
+    bias, slot, slots, time_codes = 1 << order, 0, [], []
+    try:
+        for _ in range(length):
+            width = 2 * bits.bit_length() - width - order - 1
+            code = bits >> width
+            bits ^= code << width
+            slot += code - bias
+            width = 2 * bits.bit_length() - width - 1
+            code = bits >> width
+            bits ^= code << width
+            if code != 1:
+                time_code = time_code + decode_zigzag(code - 1) & TIME_CODE_MASK
+            slots.append(slot)
+            time_codes.append(time_code)
+    except ValueError:  # A negative shift.
+        raise ProtocolError(f"message ends within its {length} slots") from None
     if slot > MAX_SLOT:
         raise ProtocolError(f"slot {slot} exceeds {MAX_SLOT}")
-    return slots, bits, width
+    return slots, time_codes, bits, width
 
 
 def _encode_counts(counts: Sequence[int]) -> tuple[int, int]:
@@ -188,48 +232,95 @@ def _decode_counts(bits: int, width: int, length: int) -> tuple[list[int], int, 
     return counts, bits, width
 
 
-def _encode_tagged_counts(tagged_counts: Sequence[int]) -> tuple[int, int]:
-    """Code the counts, then their tags unless all are 0."""
+def _encode_tagged_counts(readings: Sequence[CodedReading]) -> tuple[int, int]:
+    """Code the counts, then their tags."""
     counts, tag_bits = [], 0
-    for count, tag in map(split_tagged_count, tagged_counts):
-        counts.append(count)
+    for _, _, tagged_count in readings:
+        tag = tagged_count + 1 >> COUNT_TAG_SHIFT
+        counts.append(tagged_count - (tag << COUNT_TAG_SHIFT))
         tag_bits = tag_bits << COUNT_TAG_BITS | tag
     bits, width = _encode_counts(counts)
-    tag_width = COUNT_TAG_BITS * len(counts) if tag_bits else 0
+    tag_width = COUNT_TAG_BITS * len(counts)
     return bits << tag_width | tag_bits, width + tag_width
 
 
-def _decode_tagged_counts(bits: int, width: int, length: int) -> list[int]:
+def _decode_readings(
+    bits: int, width: int, length: int, time_code: int
+) -> tuple[list[CodedReading], int]:
+    """Return the readings, and the width that follows them."""
+    slots, time_codes, bits, width = _decode_keys(bits, width, length, time_code)
     counts, bits, width = _decode_counts(bits, width, length)
-    if width >= COUNT_TAG_BITS * length:
-        for index, count in enumerate(counts):
-            width -= COUNT_TAG_BITS
-            counts[index] = join_tagged_count(count, bits >> width & COUNT_TAG_MASK)
-    return counts
+    if width < COUNT_TAG_BITS * length:
+        raise ProtocolError(f"message ends within its {length} tags")
+    for index in range(length):
+        width -= COUNT_TAG_BITS
+        counts[index] += (bits >> width & COUNT_TAG_MASK) << COUNT_TAG_SHIFT
+    return list(zip(slots, time_codes, counts, strict=True)), width
 
 
-def encode_block(time_code: int, readings: dict[int, int]) -> bytes:
-    """`readings` maps at least one slot to its tagged count."""
-    slots = sorted(readings)
-    slot_bits, slot_width = _encode_slots(slots)
-    count_bits, count_width = _encode_tagged_counts([readings[slot] for slot in slots])
-    length_width = 2 * len(slots).bit_length() - 1
-    bits = ((time_code << length_width | len(slots)) << slot_width | slot_bits) << count_width
-    width = TIME_CODE_BITS + length_width + slot_width + count_width
-    return ((bits | count_bits) << (-width & 7)).to_bytes(width + 7 >> 3)
+def encode_batch(batch: Batch) -> bytes:
+    sequence, time_code, readings, records, requests_ack, repaired_mask, addressees = batch
+    writer = BitWriter()
+    kind = BATCH if time_code is None else ROUND
+    if time_code is None:
+        time_code = readings[0][1] if readings else 0
+    header = ((kind | sequence) << TIME_CODE_BITS | time_code) << 1 | requests_ack
+    writer.write_bits(header << 1 | (addressees is not None), 10 + TIME_CODE_BITS)
+    if addressees is not None:
+        writer.write_unsigned(addressees.rank_mask, RANK_BITS)
+        writer.write_bits(addressees.parent_rank, RANK_BITS)
+    writer.write_unsigned(repaired_mask)
+    writer.write_unsigned(len(readings), 2)
+    if readings:
+        writer.write_bits(*_encode_keys(readings, time_code))
+        writer.write_bits(*_encode_tagged_counts(readings))
+    return writer.to_bytes() + records
 
 
-def decode_block(data: bytes) -> Block:
-    bits, width = int.from_bytes(data), 8 * len(data) - TIME_CODE_BITS
-    try:
-        time_code = bits >> width
-        bits ^= time_code << width
-        width = 2 * bits.bit_length() - width - 1
-        length = bits >> width
-    except ValueError:  # A negative shift.
-        raise ProtocolError(f"block of {len(data)} bytes ends within its header") from None
-    slots, bits, width = _decode_slots(bits ^ length << width, width, length)
-    return time_code, slots, _decode_tagged_counts(bits, width, length)
+def decode_batch(payload: bytes) -> Batch:
+    reader = BitReader(payload)
+    header = reader.read_bits(10 + TIME_CODE_BITS)
+    time_code, addressees = header >> 2 & TIME_CODE_MASK, None
+    readings: list[CodedReading] = []
+    if header & 1:
+        rank_mask = read_count(reader, (1 << MAX_REPLICA_COUNT) - 1, RANK_BITS)
+        addressees = Addressees(rank_mask, reader.read_bits(RANK_BITS))
+    repaired_mask = read_count(reader, (1 << NACK_WINDOW) - 1)
+    length = reader.read_unsigned(2)
+    bits, width = _read_remainder(reader)
+    if length:
+        readings, width = _decode_readings(bits, width, length, time_code)
+    return Batch(
+        payload[0] & SEQUENCE_MASK,
+        time_code if payload[0] & KIND_MASK == ROUND else None,
+        readings,
+        payload[len(payload) - (width >> 3) :],
+        header & 2 > 0,
+        repaired_mask,
+        addressees,
+    )
+
+
+def encode_count(count: Count) -> bytes:
+    value, tag = split_tagged_count(count.tagged_count)
+    header = COUNT | COUNT_ACK_FLAG * count.requests_ack | count.sequence
+    header = (header << SHORT_TIME_CODE_BITS | count.short_time_code) << COUNT_TAG_BITS | tag
+    return header.to_bytes(COUNT_HEADER_BYTES) + (value + 1).to_bytes(
+        (value + 1).bit_length() + 7 >> 3
+    )
+
+
+def decode_count(payload: bytes) -> Count:
+    value = int.from_bytes(payload[COUNT_HEADER_BYTES:]) - 1
+    if len(payload) < COUNT_HEADER_BYTES or value > MAX_COUNT:
+        raise ProtocolError(f"COUNT of {len(payload)} bytes is short or exceeds {MAX_COUNT}")
+    header = int.from_bytes(payload[:COUNT_HEADER_BYTES])
+    return Count(
+        payload[0] & SEQUENCE_MASK,
+        header >> COUNT_TAG_BITS & SHORT_TIME_CODE_MASK,
+        join_tagged_count(value, header & COUNT_TAG_MASK),
+        payload[0] & COUNT_ACK_FLAG > 0,
+    )
 
 
 def _read_remainder(reader: BitReader) -> tuple[int, int]:
@@ -274,36 +365,6 @@ def read_position(reader: BitReader) -> LogPosition:
 
 def _frame_record(record_type: int, body: bytes) -> bytes:
     return (record_type | len(body) - 1).to_bytes(1) + body
-
-
-def _encode_late_part(readings: Sequence[tuple[int, int, int]]) -> bytes:
-    writer = BitWriter()
-    previous_slot, previous_code = 0, readings[0][1]
-    writer.write_bits(previous_code, TIME_CODE_BITS)
-    writer.write_unsigned(len(readings) - 1)
-    order = SLOT_ORDER
-    for slot, time_code, _ in readings:
-        writer.write_unsigned(slot - previous_slot, order)
-        writer.write_signed(subtract_time_codes(time_code, previous_code))
-        previous_slot, previous_code, order = slot, time_code, 1
-    writer.write_bits(*_encode_tagged_counts([count for _, _, count in readings]))
-    return writer.to_bytes()
-
-
-def encode_late_records(late: Late) -> list[bytes]:
-    """`late.readings` is sorted. Each has its own time, since a deep tree mixes many seconds."""
-    bodies = encode_in_parts(late.readings, _encode_late_part, MAX_RECORD_BODY_BYTES)
-    return [_frame_record(LATE_RECORD, body) for body in bodies]
-
-
-def _read_late(reader: BitReader) -> Late:
-    slot, time_code, order, keys = 0, reader.read_bits(TIME_CODE_BITS), SLOT_ORDER, []
-    for _ in range(reader.read_unsigned() + 1):
-        slot, order = slot + read_count(reader, MAX_SLOT - slot, order), 1
-        time_code = time_code + reader.read_signed() & TIME_CODE_MASK
-        keys.append((slot, time_code))
-    counts = _decode_tagged_counts(*_read_remainder(reader), len(keys))
-    return Late([(*key, count) for key, count in zip(keys, counts, strict=True)])
 
 
 def encode_run_records(
@@ -354,13 +415,13 @@ def encode_witness_record(position: LogPosition, tag: int = 0) -> bytes:
 
 def _decode_record(record_type: int, body: bytes) -> Record:
     reader = BitReader(body)
-    if record_type == LATE_RECORD:
-        return _read_late(reader)
     if record_type == WITNESS_RECORD:
         return Witness(read_position(reader), read_trailer(reader, WITNESS_TAG_BITS))
     slot = read_count(reader, MAX_SLOT, SLOT_ORDER)
     if record_type == RUN_RECORD:
         return _read_run(reader, slot)
+    if record_type != STATUS_RECORD:
+        raise ProtocolError(f"record type {record_type >> 6} is unknown")
     has_bad_clock = bool(reader.read_bits(1))
     floor_s = read_integer(reader) if reader.read_bits(1) else None
     tag = read_optional(reader, TAG_BITS)

@@ -54,7 +54,7 @@ INFINITY = math.inf
 MAX_RELIABLE_BACKLOG_BYTES = 20 * 1024
 MAX_UNRELIABLE_BYTES = 2 * 1024
 """The limit of an unreliable message, and of the backlog behind which one is still queued."""
-MAX_DETECTOR_LINK_COUNT = 8
+MAX_DETECTOR_LINK_COUNT = 16
 MAX_MEMBER_COUNT = 24
 """Of one queued message, so that long member tags leave room for data."""
 MAX_TAG_COUNT = 255

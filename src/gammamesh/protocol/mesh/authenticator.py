@@ -7,7 +7,7 @@ from operator import methodcaller
 
 from gammamesh.model.plan import ReplicaPlan
 from gammamesh.model.reading import LogPosition, Reading
-from gammamesh.protocol.codec.mesh_control import Ack, AckProof, SlotAck
+from gammamesh.protocol.codec.mesh_control import Ack, AckProof, Query, SlotAck
 from gammamesh.protocol.codec.mesh_uplink import Run, Status, Witness, split_tagged_count
 from gammamesh.protocol.link.port import Radio
 from gammamesh.protocol.mesh.tags import Tagger, derive_detector_key
@@ -16,7 +16,7 @@ FORGERY_TIMEOUT_S = 180.0
 """A link is reported, and its short tags are not trusted, for this long after a wrong tag."""
 
 MAX_EARLIER_KEY_COUNT = 3
-"""Revoked keys of a slot that cause no report. Each also excuses 1 in 15 wrong guesses."""
+"""Revoked keys of a slot that cause no report. Each also excuses 1 in 4,095 wrong guesses."""
 
 
 class RegionAuthenticator:
@@ -64,24 +64,28 @@ class RegionAuthenticator:
         peers = self._forgery_timeouts
         return sorted(self._slots[peer] for peer in peers if self.is_forging(peer, now))
 
-    def select_readings(
-        self, peer: int, time_s: int, tagged_counts: dict[int, int], now: float
-    ) -> list[Reading]:
-        """Return the authentic readings of one second. A forging link may have guessed any tag.
+    def select_readings(self, peer: int, readings: list[Reading], now: float) -> list[Reading]:
+        """Return the authentic `readings` without their tags. A forging link may have guessed any.
 
         A tag that is also a revoked key's proves nothing: its holder can try without a report.
         """
-        readings = []
-        for slot, tagged_count in tagged_counts.items():
+        selected, has_one_key = [], len(self._region_keys) == 1
+        for slot, time_s, tagged_count in readings:
             count, tag = split_tagged_count(tagged_count)
-            compute_tag = methodcaller("compute_count_tag", time_s, count)
-            if not self._verify_tag(peer, slot, tag, compute_tag, now):
-                continue
-            if tag in map(compute_tag, self._revoked_taggers.get(slot, ())):
-                self._ambiguous_times_s[peer, slot] = time_s
-            else:
-                readings.append((slot, time_s, count))
-        return [] if self.is_forging(peer, now) else readings
+            is_plain = has_one_key and slot not in self._revoked_taggers
+            if not (is_plain and tag == self._taggers[slot][0].compute_count_tag(time_s, count)):
+                compute_tag = methodcaller("compute_count_tag", time_s, count)
+                if not self._verify_tag(peer, slot, tag, compute_tag, now):
+                    continue
+                if tag in map(compute_tag, self._revoked_taggers.get(slot, ())):
+                    self._ambiguous_times_s[peer, slot] = time_s
+                    continue
+            selected.append((slot, time_s, count))
+        return [] if self.is_forging(peer, now) else selected
+
+    def verify_answer(self, peer: int, answer: Query, now: float) -> bool:
+        compute_tag = methodcaller("compute_answer_tag", answer.data)
+        return self._verify_tag(peer, answer.slot, answer.tag, compute_tag, now)
 
     def verify_run(self, peer: int, run: Run, now: float) -> bool:
         return self._verify_tag(peer, run.slot, run.tag, methodcaller("compute_run_tag", run), now)

@@ -11,12 +11,11 @@ from dataclasses import dataclass, field
 
 from gammamesh.model.intervals import Interval, count_members, subtract_intervals
 from gammamesh.protocol.codec.mesh_control import MAX_REQUEST_COUNT
-from gammamesh.protocol.mesh.router import MAX_ACK_PERIOD_S
 
 READINGS_PER_S = 100.0
 MAX_PENDING_COUNT = 500
 """No credit accrues while the replica holds more uncommitted readings than this."""
-MAX_CREDIT = 600.0
+MAX_CREDIT = 720.0
 RECENT_RESERVE = 400.0
 """Credit that only recent readings may use: a failover leaves about this many behind."""
 LINK_WINDOW = 200
@@ -62,8 +61,7 @@ class BackfillScheduler:
 
     def __init__(self, now: float) -> None:
         self._credit = MAX_CREDIT
-        self._credited_at = self._deferred_until = now
-        self._deferred_s = 0
+        self._credited_at = now
         self._slots: defaultdict[int, _SlotState] = defaultdict(_SlotState)
 
     def add_credit(self, pending_count: int, is_serving: bool, now: float) -> None:
@@ -83,43 +81,34 @@ class BackfillScheduler:
         state.received.append(((first_s, last_s), now + COMMIT_TIMEOUT_S))
 
     def plan_requests(
-        self, missing: dict[int, list[Interval]], time_s: int, now: float
+        self, missing_by_link: Sequence[dict[int, list[Interval]]], time_s: int, now: float
     ) -> dict[int, list[Interval]]:
-        """Return what to request on one link: the last 90 s oldest first, then older seconds."""
-        window = LINK_WINDOW
-        candidates = []
-        for slot, intervals in missing.items():
-            state = self._slots[slot]
-            if now < state.timeout_at:
-                window -= state.requested_count
-                continue
-            received = [interval for interval, expires_at in state.received if now < expires_at]
-            intervals = subtract_intervals(intervals, received)
-            recent_intervals = subtract_intervals(intervals, [(-1, time_s - RECENT_S)])
-            if runs := select_runs(recent_intervals or intervals):
-                candidates.append((not recent_intervals, runs, slot))
-        requests = {}
-        for is_old, runs, slot in sorted(candidates):
-            if (
-                window <= 0
-                or self._credit <= 0
-                or (is_old and not self._is_old_request_allowed(runs[0][0], now))
-            ):
-                break
-            requests[slot] = runs
-            window -= self._record_request(self._slots[slot], runs, now)
-        return requests
+        """Return what to request of each slot: the last 90 s oldest first, then older seconds.
 
-    def _is_old_request_allowed(self, first_s: int, now: float) -> bool:
-        """Old seconds go first to the link that is furthest behind, so that slots keep pace."""
-        has_deferred_request = now < self._deferred_until
-        if has_deferred_request and first_s > self._deferred_s + MAX_RUN_S:
-            return False
-        if self._credit > RECENT_RESERVE:
-            return True
-        if not has_deferred_request or first_s < self._deferred_s:
-            self._deferred_s, self._deferred_until = first_s, now + MAX_ACK_PERIOD_S
-        return False
+        No slot gets ahead of one that waits for its link's window, so that all keep pace.
+        """
+        windows, candidates = [LINK_WINDOW] * len(missing_by_link), []
+        for link, missing in enumerate(missing_by_link):
+            for slot, intervals in missing.items():
+                state = self._slots[slot]
+                if now < state.timeout_at:
+                    windows[link] -= state.requested_count
+                    continue
+                received = [interval for interval, expiry in state.received if now < expiry]
+                intervals = subtract_intervals(intervals, received)
+                recent_intervals = subtract_intervals(intervals, [(-1, time_s - RECENT_S)])
+                if runs := select_runs(recent_intervals or intervals):
+                    candidates.append((not recent_intervals, runs, slot, link))
+        requests, waiting_s = {}, math.inf
+        for is_old, runs, slot, link in sorted(candidates):
+            if self._credit <= is_old * RECENT_RESERVE or runs[0][0] > waiting_s + MAX_RUN_S:
+                break
+            if windows[link] <= 0:
+                waiting_s = min(waiting_s, runs[0][0]) if is_old else waiting_s
+            elif slot not in requests:
+                requests[slot] = runs
+                windows[link] -= self._record_request(self._slots[slot], runs, now)
+        return requests
 
     def _record_request(self, state: _SlotState, runs: list[Interval], now: float) -> int:
         """Charge for `runs` and return their size. The timeout grows while no answer comes."""

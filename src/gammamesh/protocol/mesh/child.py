@@ -1,11 +1,13 @@
 """What a relay or a replica knows about one link that sends it readings."""
 
 import math
+from collections.abc import Collection
 
-from gammamesh.protocol.codec.mesh_control import NACK_WINDOW, encode_nack
-from gammamesh.protocol.codec.mesh_uplink import SEQUENCE_MASK
+from gammamesh.protocol.codec.mesh_control import Nack
+from gammamesh.protocol.codec.mesh_uplink import NACK_WINDOW, SEQUENCE_MASK
 
-NACK_INTERVAL_S = 1.5
+OVERDUE_S = 1.04
+"""A child sends a batch every second."""
 MAX_NACK_ATTEMPTS = 3
 SEQUENCE_TIMEOUT_S = 12.0
 """After a longer silence, the sequence number may have wrapped or served another parent."""
@@ -24,7 +26,6 @@ class ChildLink:
 
     __slots__ = (
         "_heard_at",
-        "_nack_allowed_at",
         "_nack_attempt_count",
         "_recent_slots",
         "_roster_rotated_at",
@@ -41,10 +42,10 @@ class ChildLink:
         self.timely_time_code: int | None = None
         self._recent_slots: set[int] = set()
         self._roster_rotated_at = now
-        self._heard_at = self._nack_allowed_at = -math.inf
+        self._heard_at = -math.inf
         self._sequence = self.missing_mask = self._nack_attempt_count = 0
 
-    def record_sequence(self, sequence: int, now: float) -> bool:
+    def record_sequence(self, sequence: int, now: float, repaired_mask: int = 0) -> bool:
         """Return whether `sequence` is the newest so far, and note any gap before it."""
         distance = sequence - self._sequence & SEQUENCE_MASK
         if now - self._heard_at > SEQUENCE_TIMEOUT_S:
@@ -55,19 +56,20 @@ class ChildLink:
         elif distance > 1 or self.missing_mask:
             gap_mask = (1 << distance - 1) - 1
             self.missing_mask = (self.missing_mask << distance | gap_mask) % (1 << NACK_WINDOW)
+            self.missing_mask &= ~repaired_mask
             if gap_mask:
-                self._nack_attempt_count, self._nack_allowed_at = 0, now
+                self._nack_attempt_count = 0
         self._sequence, self._heard_at = sequence, now
         return True
 
-    def take_nack(self, now: float) -> bytes:
-        """Return the request for lost messages that is due, or b""."""
-        if not self.missing_mask or now < self._nack_allowed_at:
-            return b""
-        nack = encode_nack(self._sequence, self.missing_mask)
-        self._nack_allowed_at = now + NACK_INTERVAL_S
+    def is_overdue(self, now: float) -> bool:
+        return now - self._heard_at > OVERDUE_S
+
+    def take_nack(self, slot: int, now: float) -> Nack:
+        """Return the request for the lost batches of this child, whose own slot is `slot`."""
+        nack = Nack(slot, self._sequence, self.missing_mask, self.is_overdue(now))
         self._nack_attempt_count += 1
-        if self._nack_attempt_count == MAX_NACK_ATTEMPTS:
+        if self._nack_attempt_count >= MAX_NACK_ATTEMPTS:
             self.missing_mask = 0
         return nack
 
@@ -77,13 +79,14 @@ class ChildLink:
             excess_s = self.delay_s - delay_s
             self.delay_s = delay_s + 0.9 * excess_s if excess_s > 0 else delay_s
 
-    def add_slots(self, slots: list[int]) -> bool:
-        """Return whether any of `slots` is new to `active_slots`."""
+    def add_slots(self, slots: Collection[int]) -> Collection[int]:
+        """Return those of `slots` that are new to `active_slots`."""
         self._recent_slots.update(slots)
         if self.active_slots.issuperset(slots):
-            return False
-        self.active_slots.update(slots)
-        return True
+            return ()
+        new_slots = set(slots) - self.active_slots
+        self.active_slots |= new_slots
+        return new_slots
 
     def expire_slots(self, now: float) -> None:
         """Drop the slots that have been silent for a whole period. Call it before each ack."""

@@ -1,69 +1,92 @@
 """What waits for a detector's transmitter. What overflows stays in its detector's buffer."""
 
 from collections import Counter, deque
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable, Sequence
+from itertools import islice
+from typing import NamedTuple, TypeVar
 
-from gammamesh.protocol.codec.mesh_uplink import SEQUENCE_MASK, Late, encode_late_records
+from gammamesh.protocol.codec.mesh_control import Nack
+from gammamesh.protocol.codec.mesh_uplink import NACK_WINDOW, SEQUENCE_MASK, CodedReading
 
 MAX_QUEUE_BYTES = 1500
 """About 10 s of spare link time."""
-MAX_LATE_COUNT = 600
-MIN_BATCH_COUNT = 8
-"""A smaller part of the late readings takes fewer bytes than its frame's header."""
-RESEND_WINDOW = 11
-"""A resend that arrives 16 behind would pass for a new message, open a gap and cause more NACKs."""
+MAX_READING_COUNT = 600
+MAX_BATCH_COUNT = 128
+"""No frame holds more readings."""
+
+Item = TypeVar("Item")
+
+
+def encode_prefix(
+    items: Sequence[Item], encode: Callable[[Sequence[Item]], bytes], max_size: float
+) -> tuple[int, bytes]:
+    """Return how many of the first `items` fit in `max_size` bytes, and their code.
+
+    The code of no item is returned even if it does not fit.
+    """
+    count = len(items)
+    while len(data := encode(items[:count])) > max_size and count:
+        count = max(int(count * max_size / len(data)), 0)
+    return count, data
 
 
 class RecordQueue:
     """Encoded records, oldest first. It drops the oldest when it is full."""
 
-    __slots__ = ("byte_count", "records")
+    __slots__ = ("_byte_count", "records")
 
     def __init__(self) -> None:
         self.records: deque[bytes] = deque()
-        self.byte_count = 0
+        self._byte_count = 0
 
     def add_records(self, records: Iterable[bytes]) -> None:
+        """A record that is already queued answers a repeated request too."""
         for record in records:
-            self.records.append(record)
-            self.byte_count += len(record)
-        while self.byte_count > MAX_QUEUE_BYTES:
-            self.byte_count -= len(self.records.popleft())
+            if record not in self.records:
+                self.records.append(record)
+                self._byte_count += len(record)
+        while self._byte_count > MAX_QUEUE_BYTES:
+            self._byte_count -= len(self.records.popleft())
 
-    def take_records(self, max_size: float) -> bytes:
+    def take_records(self, max_size: float) -> list[bytes]:
         """Return as many of the oldest records as fit in `max_size` bytes."""
-        records, body = self.records, b""
-        while records and len(body) + len(records[0]) <= max_size:
-            body += records.popleft()
-        self.byte_count -= len(body)
-        return body
+        records, taken = self.records, []
+        while records and len(records[0]) <= max_size:
+            taken.append(records.popleft())
+            max_size -= len(taken[-1])
+            self._byte_count -= len(taken[-1])
+        return taken
 
 
-class LateReadings:
-    """Readings that missed their round. They merge into one record for as long as they wait."""
+class ReadingQueue:
+    """Distinct readings. Only a replica can tell which of two counts of a second is authentic."""
 
     __slots__ = ("readings",)
 
     def __init__(self) -> None:
-        self.readings: deque[tuple[int, int, int]] = deque(maxlen=MAX_LATE_COUNT)
+        self.readings: dict[CodedReading, None] = {}
 
-    def add_second(self, time_code: int, readings: dict[int, int]) -> None:
-        self.readings.extend((slot, time_code, count) for slot, count in readings.items())
+    def add_readings(self, readings: Iterable[CodedReading]) -> None:
+        self.readings.update(dict.fromkeys(readings))
+        if (excess_count := len(self.readings) - MAX_READING_COUNT) > 0:
+            self.readings = dict.fromkeys(islice(self.readings, excess_count, None))
 
-    def take_records(self, max_size: float) -> bytes:
-        """Return records of at most `max_size` bytes, or b"" if only a small part would fit."""
-        readings = self._sort_by_priority()
-        count = len(readings)
-        while count >= min(len(readings), MIN_BATCH_COUNT) > 0:
-            body = b"".join(encode_late_records(Late(sorted(readings[:count]))))
-            if len(body) <= max_size:
-                self.readings.clear()
-                self.readings.extendleft(readings[count:])
-                return body
-            count = int(count * max_size / len(body))
-        return b""
+    def take_readings(
+        self, encode: Callable[[Sequence[CodedReading]], bytes], max_size: float
+    ) -> tuple[Sequence[CodedReading], bytes]:
+        """Take the readings whose code fits in `max_size` bytes, and return them with it."""
+        if len(self.readings) <= MAX_BATCH_COUNT:
+            readings = sorted(self.readings)
+            if len(data := encode(readings)) <= max_size:
+                self.readings = {}
+                return readings, data
+        readings = self._sort_by_priority()[:MAX_BATCH_COUNT]
+        count, data = encode_prefix(readings, lambda part: encode(sorted(part)), max_size)
+        for reading in readings[:count]:
+            del self.readings[reading]
+        return readings[:count], data
 
-    def _sort_by_priority(self) -> list[tuple[int, int, int]]:
+    def _sort_by_priority(self) -> list[CodedReading]:
         """Slots take turns, each with its newest reading, so that an overload silences none."""
         slot_counts: Counter[int] = Counter()
         ranks = dict.fromkeys(reversed(self.readings), 0)
@@ -73,27 +96,49 @@ class LateReadings:
         return sorted(ranks, key=ranks.__getitem__)
 
 
-class SendHistory:
-    """Numbers the messages to one parent, and keeps the last of them for its NACKs."""
+class SentBatch(NamedTuple):
+    """The content of a batch, and the time by which its parent should have had it."""
 
-    __slots__ = ("_messages", "_sequence")
+    arrives_at: float
+    readings: Sequence[CodedReading]
+    urgent_records: Sequence[bytes] = ()
+    backfill_records: Sequence[bytes] = ()
+
+
+class SendHistory:
+    """Numbers the batches, and keeps each until it is reported lost or its number is reused.
+
+    `next_sequence` and `repaired_mask` are those of the next batch.
+    """
+
+    __slots__ = ("_batches", "next_sequence", "repaired_mask")
 
     def __init__(self) -> None:
-        self._messages = [b""] * (SEQUENCE_MASK + 1)
-        self._sequence = 0
+        self.next_sequence = 1
+        self._batches: list[SentBatch | None] = [None] * (SEQUENCE_MASK + 1)
+        self.repaired_mask = 0
 
-    def add_message(self, kind: int, body: bytes) -> bytes:
-        sequence = self._sequence = self._sequence + 1 & SEQUENCE_MASK
-        message = self._messages[sequence] = (kind | sequence).to_bytes(1) + body
-        return message
+    def add_batch(self, batch: SentBatch) -> None:
+        self._batches[self.next_sequence] = batch
+        self.next_sequence = self.next_sequence + 1 & SEQUENCE_MASK
+        self.repaired_mask = 0
 
-    def list_messages(self, sequences: Iterable[int]) -> list[bytes]:
-        return [
-            message
-            for sequence in sequences
-            if self._sequence - sequence & SEQUENCE_MASK < RESEND_WINDOW
-            and (message := self._messages[sequence])
-        ]
+    def take_lost(self, nack: Nack, sent_at: float) -> list[SentBatch]:
+        """Return the batches that `nack` reports, whose frame started at `sent_at`, once each."""
+        lost, newer_count = [], self.next_sequence - 1 - nack.sequence & SEQUENCE_MASK
+        lost_mask = nack.missing_mask << newer_count + 1
+        lost_mask |= (1 << newer_count) - 1 if nack.is_overdue else 0
+        for age in reversed(range(min(lost_mask.bit_length(), NACK_WINDOW))):
+            sequence = self.next_sequence - 1 - age & SEQUENCE_MASK
+            batch = self._batches[sequence]
+            if lost_mask >> age & 1 and (batch is None or batch.arrives_at <= sent_at):
+                self._batches[sequence] = None
+                self.repaired_mask |= 1 << age
+                lost += [batch] if batch else []
+        return lost
 
-    def clear_messages(self) -> None:
-        self._messages = [b""] * (SEQUENCE_MASK + 1)
+    def take_since(self, since: float) -> list[SentBatch]:
+        """Return the batches from the time `since` on, oldest first, and forget all."""
+        batches = [batch for batch in self._batches if batch and batch.arrives_at >= since]
+        self._batches = [None] * (SEQUENCE_MASK + 1)
+        return sorted(batches, key=lambda batch: batch.arrives_at)

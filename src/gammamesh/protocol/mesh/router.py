@@ -2,8 +2,9 @@
 
 Every acknowledgement carries an epoch: the time at which a replica issued it. Relays pass the
 epoch down unchanged, so a detector's epoch is never newer than its parent's. A detector changes
-parents only for a newer epoch, which none of its descendants can have. It keeps sending to the old
-parent until then, so a false suspicion loses nothing. See journal/mesh-routing.md.
+parents only for a newer epoch, or for the same one at a lower hop count, which none of its
+descendants can have. It keeps sending to the old parent until then, so a false suspicion loses
+nothing. See journal/mesh-routing.md.
 """
 
 import math
@@ -13,13 +14,15 @@ from gammamesh.model.address import is_detector
 from gammamesh.model.plan import DetectorPlan
 from gammamesh.protocol.codec.mesh_control import NO_EPOCH, NO_ROUTE, TICKS_PER_S, Ack
 
-MAX_ACK_PERIOD_S = 2.95
-DIRECT_TIMEOUT_S = MAX_ACK_PERIOD_S + 0.35
-RELAYED_TIMEOUT_S = MAX_ACK_PERIOD_S + 1.45
-"""A relay sends acknowledgements only between its rounds, which adds jitter."""
-BUSY_TIMEOUT_S = MAX_ACK_PERIOD_S + RELAYED_TIMEOUT_S
+ACK_PERIOD_S = 3.0
+DIRECT_TIMEOUT_S = ACK_PERIOD_S + 1.0
+ACK_REQUEST_S = ACK_PERIOD_S + 0.7
+"""From then on, a detector's batches ask the relay for an acknowledgement, which costs no frame."""
+RELAYED_TIMEOUT_S = ACK_REQUEST_S + 1.5
 EPOCH_TIMEOUT_S = 20.0
 STARTUP_PREFERENCE_S = 6.0
+STARTUP_ANSWER_S = 12.0
+"""A relay whose children all start at once needs this long for their handshakes."""
 SEARCH_DELAY_S = 0.5
 """Time for a silent parent to answer a probe."""
 LOCAL_REPAIR_S = 1.2
@@ -36,7 +39,9 @@ class Router:
     """Call `list_solicitations` at `deadline`, and `handle_ack` with every acknowledgement.
 
     `parent` is the planned one until `is_attached`. From `lost_at` on, the detector tells its
-    children that it has no route.
+    children that it has no route. From `ack_overdue_at` on, it has missed an acknowledgement.
+    `is_congested` says that a relay on its route is overloaded. `replicas` are those
+    that it has a link to.
     """
 
     def __init__(self, plan: DetectorPlan, now: float) -> None:
@@ -44,8 +49,9 @@ class Router:
         self.is_attached = False
         self.epoch = NO_EPOCH
         self.hop_count = NO_ROUTE
-        self.is_serving = self.is_busy = False
-        self.deadline = self.lost_at = now
+        self.is_serving = self.is_congested = self._is_parent_leader = False
+        self.deadline = self.lost_at = self.ack_overdue_at = now
+        self.replicas = tuple(peer for peer in plan.parents if not is_detector(peer))
         self._ranks = {peer: rank for rank, peer in enumerate(plan.parents)}
         self._planned_parent = plan.parents[0]
         self._planned_depth = plan.depth
@@ -64,13 +70,17 @@ class Router:
             return False
         is_renewal = ack.hop_count != NO_ROUTE and self._is_feasible(ack, now)
         if peer != self.parent or not self.is_attached:
+            # Without a route, the same epoch may depend on the station that has just failed.
+            is_shortcut = ack.epoch == self.epoch and ack.hop_count < self.hop_count
+            is_renewal |= is_shortcut and self.has_route(now)
             if not (is_renewal and self._is_better_parent(peer, ack, now)):
                 return False
             self.parent, self.is_attached, self._improve_at = peer, True, math.inf
             self._improvement_interval_s = MIN_IMPROVEMENT_INTERVAL_S
-        self.is_busy = ack.is_busy
-        timeout_s = RELAYED_TIMEOUT_S if is_detector(peer) else DIRECT_TIMEOUT_S
-        self._probe_at = now + (BUSY_TIMEOUT_S if ack.is_busy else timeout_s)
+        self.is_congested = ack.is_busy and is_detector(peer)
+        self._is_parent_leader = ack.is_busy and not is_detector(peer)
+        self.ack_overdue_at = now + ACK_REQUEST_S
+        self._probe_at = now + (RELAYED_TIMEOUT_S if is_detector(peer) else DIRECT_TIMEOUT_S)
         if is_renewal:
             self.epoch, self.renewed_at = ack.epoch, now
             self.hop_count = min(ack.hop_count + 1, NO_ROUTE - 1)
@@ -81,6 +91,10 @@ class Router:
             self._extend_route(now)
         self.deadline = min(self._probe_at, self._search_at, self._improve_at)
         return is_renewal
+
+    def await_planned_parent(self, now: float) -> None:
+        """Postpone the first search, because the planned parent has begun a session."""
+        self._search_at = max(self._search_at, now + STARTUP_ANSWER_S)
 
     def expire_route(self, now: float) -> None:
         """Start to search now, because the parent has restarted or lost its own route."""
@@ -107,7 +121,9 @@ class Router:
         if now >= self._improve_at:
             if current != self._planned_parent:
                 peers.append(self._planned_parent)
-            if self.hop_count > self._planned_depth:
+            if self._prefers_replica():
+                peers += [peer for peer in self.replicas if peer not in (current, *peers)]
+            elif self.hop_count > self._planned_depth or self.is_congested:
                 peers.append(self._take_candidate(current))
             interval_s = min(1.5 * self._improvement_interval_s, MAX_IMPROVEMENT_INTERVAL_S)
             self._improve_at, self._improvement_interval_s = now + interval_s, interval_s
@@ -119,10 +135,17 @@ class Router:
         search_at = self._expires_at + SEARCH_DELAY_S
         self.lost_at = search_at + LOCAL_REPAIR_S
         self._search_at = search_at if self.is_serving else min(self._search_at, now + 1)
-        if self.parent == self._planned_parent and self.hop_count <= self._planned_depth:
+        is_planned = self.parent == self._planned_parent and self.hop_count <= self._planned_depth
+        if is_planned and not self._prefers_replica():
             self._improve_at = math.inf
         elif self._improve_at == math.inf:
             self._improve_at = now + self._improvement_interval_s
+
+    def _prefers_replica(self) -> bool:
+        """Return whether a linked replica would be a better parent than the present one."""
+        return len(self.replicas) > (1 if self._is_parent_leader else 0) and (
+            self._is_parent_leader or self.is_congested
+        )
 
     def _take_candidate(self, current: int) -> int:
         candidate = next(self._candidates)
@@ -144,9 +167,11 @@ class Router:
             return ack.is_serving
         rank = self._ranks[peer]
         hop_count = ack.hop_count + 1
-        # A shortcut between busy routes takes load off the relays that it bypasses.
-        if ack.is_busy and rank > 0 and not (self.is_busy and hop_count < self.hop_count):
-            return False
+        if (ack.is_busy and is_detector(peer)) != self.is_congested:
+            return self.is_congested
+        # The leader hears a head whichever replica is its parent, and has the least air time.
+        if hop_count == self.hop_count == 1 and ack.is_busy != self._is_parent_leader:
+            return self._is_parent_leader
         if rank < self._ranks[self.parent]:
             return hop_count <= max(self.hop_count, self._planned_depth)
         return hop_count < self.hop_count > self._planned_depth

@@ -26,7 +26,7 @@ class Tagger:
         self._state = blake2s(key=key, person=b"gmshtags", digest_size=8) if key else None
 
     def compute_count_tag(self, time_s: int, count: int) -> int:
-        """It is short, because one wrong guess is enough to report a link and stop trusting it."""
+        """It is short, because the first wrong guess reports a link and ends the trust in it."""
         return self._compute_tag(b"count %d %d" % (time_s, count), COUNT_TAG_BITS)
 
     def compute_run_tag(self, run: Run) -> int:
@@ -41,6 +41,9 @@ class Tagger:
         answer = (0, -1) if epoch is None else (nonce, epoch)
         fields = *position, witness_tag, correction_s, *answer, slot_ack.head_s
         return self._compute_tag(_join_fields(b"ack", *fields, *(slot_ack.awaited or ())))
+
+    def compute_answer_tag(self, data: bytes) -> int:
+        return self._compute_tag(b"answer " + data)
 
     def compute_witness_tag(self, position: LogPosition) -> int:
         return self._compute_tag(_join_fields(b"witness", *position), WITNESS_TAG_BITS)

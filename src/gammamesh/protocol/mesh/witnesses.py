@@ -1,7 +1,7 @@
 """The commits that a detector has heard of, by how far it can trust each.
 
-Only a replica can check a witness's tag. A detector therefore keeps a commit for good only if a
-replica's link or its own tag vouches for it, and holds every other one for a limited time.
+Only a replica can check a witness's tag. A detector therefore keeps a commit for good only if its
+own tag vouches for it, and holds every other one for a limited time.
 """
 
 import math
@@ -14,12 +14,22 @@ PARENT_TERM_TIMEOUT_S = 60.0
 
 
 class WitnessTracker:
-    """`reported` is the highest that any peer has shown since the route's last renewal."""
+    """`reported` is the highest that any peer has shown since the route's last renewal.
 
-    __slots__ = ("_parent_term", "_parent_term_until", "parent_position", "reported", "verified")
+    `from_replica` is the highest that a replica's link has shown. Another head can forge that.
+    """
+
+    __slots__ = (
+        "_parent_term",
+        "_parent_term_until",
+        "from_replica",
+        "parent_position",
+        "reported",
+        "verified",
+    )
 
     def __init__(self) -> None:
-        self.verified = self.reported = Witness(LOG_START)
+        self.verified = self.reported = self.from_replica = Witness(LOG_START)
         self.parent_position = LOG_START
         self._parent_term, self._parent_term_until = 0, -math.inf
 

@@ -1,0 +1,249 @@
+"""A replica's traffic to its heads: one ACK for all of them, and their NACKs."""
+
+import math
+from collections.abc import Sequence
+from typing import NamedTuple, Protocol
+
+from gammamesh.model.intervals import Interval, subtract_intervals
+from gammamesh.model.reading import LogPosition
+from gammamesh.protocol.codec.mesh_control import (
+    EPOCH_MASK,
+    MAX_TIME_S,
+    TICKS_PER_S,
+    Ack,
+    SlotAck,
+    encode_nacks,
+)
+from gammamesh.protocol.link.port import FrameBuilder, Priority, Radio
+from gammamesh.protocol.mesh.ack_queue import AckQueue
+from gammamesh.protocol.mesh.ack_schedule import AckSchedule, compute_periodic_share
+from gammamesh.protocol.mesh.authenticator import RegionAuthenticator
+from gammamesh.protocol.mesh.backfill import BackfillScheduler
+from gammamesh.protocol.mesh.child import ChildLink
+from gammamesh.protocol.mesh.router import ACK_PERIOD_S
+
+EARLY_RIDE_S, LATE_RIDE_S = 0.5, 0.1
+"""The periodic ACK joins another frame this long before its time, or waits this long after it."""
+MIN_OFFER_INTERVAL_S = 0.4
+MIN_ENTRY_INTERVAL_S = 0.8
+RIDE_WAIT_S = 0.4
+MAX_ACK_BYTES = 160
+"""With the intervals, it leaves the replica air time for consensus while a whole region starts."""
+HOP_RECOVERY_S = 4
+"""Newer holes are left to the hops' own recovery."""
+
+
+class AcknowledgementSource(Protocol):
+    """The committed ledger."""
+
+    def get_head(self, slot: int) -> int:
+        """Return the newest second that is held or declared lost, or -1."""
+
+    def get_holes(self, slot: int) -> Sequence[Interval]:
+        """Return the inclusive ranges below the head that are still awaited, oldest first."""
+
+    def get_time_correction_s(self) -> int:
+        """Return log time less site time."""
+
+
+class AckState(NamedTuple):
+    """What an ACK needs. `offset_s` is the log time less `now`, and `term` the highest known."""
+
+    offset_s: float
+    commit: LogPosition
+    witness: LogPosition
+    term: int
+    is_serving: bool
+    is_leader: bool
+    pending_count: int
+
+
+class HeadLink(ChildLink):
+    """A linked detector. It `is_child` while this replica is its parent, and else is overheard.
+
+    `rank_mask` has the replicas that it sends to, and `token` is that of an open solicitation.
+    """
+
+    __slots__ = ("ack_schedule", "is_child", "peer", "rank_mask", "slot", "token")
+
+    def __init__(self, peer: int, now: float) -> None:
+        super().__init__(now)
+        self.peer = peer
+        self.ack_schedule = AckSchedule()
+        self.is_child = False
+        self.rank_mask = 0
+        self.slot: int | None = None
+        self.token: int | None = None
+
+
+class GatewayDownlink:
+    """Set `state` and call `request_frame` in every poll. Without a state it sends nothing."""
+
+    def __init__(
+        self,
+        links: dict[int, HeadLink],
+        own_slots: frozenset[int],
+        radio: Radio,
+        ledger: AcknowledgementSource,
+        authenticator: RegionAuthenticator,
+        now: float,
+    ) -> None:
+        self.state: AckState | None = None
+        self.authenticator = authenticator
+        self.backfill = BackfillScheduler(now)
+        self.queue = AckQueue()
+        self._links = links
+        self._own_slots = own_slots
+        self._radio = radio
+        self._ledger = ledger
+        self._queued_term = -1
+        self._has_news = False
+        self._sent_at = self._periodic_at = -math.inf
+        self._ready_at = self._due_at = self._requested_at = math.inf
+
+    def schedule_period(self) -> None:
+        self._schedule_frame(self._periodic_at - EARLY_RIDE_S, self._periodic_at + LATE_RIDE_S)
+
+    def schedule_offer(self) -> None:
+        due_at = self._sent_at + MIN_OFFER_INTERVAL_S
+        self._schedule_frame(due_at, due_at)
+
+    def schedule_entries(self, now: float) -> None:
+        """Look for entries that should not wait for the period."""
+        self._has_news = True
+        self.schedule_remainder(now)
+
+    def schedule_remainder(self, now: float) -> None:
+        """Send the NACKs, and the entries that are already queued."""
+        ready_at = max(self._sent_at + MIN_ENTRY_INTERVAL_S, now)
+        self._schedule_frame(ready_at, ready_at + RIDE_WAIT_S)
+
+    def request_frame(self, now: float) -> None:
+        if self._due_at < self._requested_at and self.state is not None:
+            self._requested_at = self._due_at
+            peer = next(iter(self._links))
+            due_at, ready_at = max(self._due_at, now), max(self._ready_at, now)
+            self._radio.request_frame(peer, self._fill_frame, Priority.FRESH, due_at, ready_at)
+
+    def _schedule_frame(self, ready_at: float, due_at: float) -> None:
+        self._ready_at, self._due_at = min(self._ready_at, ready_at), min(self._due_at, due_at)
+
+    def _fill_frame(self, frame: FrameBuilder, now: float) -> None:
+        self._requested_at = math.inf
+        if self.state is None:
+            return
+        self._ready_at = self._due_at = math.inf
+        links = self._links.values()
+        if is_periodic := now >= self._periodic_at - EARLY_RIDE_S:
+            self._periodic_at = now + ACK_PERIOD_S
+            for link in links:
+                link.expire_slots(now)
+                link.is_child &= bool(link.active_slots)
+        children = [link for link in links if link.is_child]
+        self._add_nacks(frame, children, now)
+        header = self._build_header(self.state, now)
+        if self.state.commit.term >= self._queued_term and (is_periodic or self._has_news):
+            self._queue_entries(children, header, self.state, is_periodic, now)
+        held = self.queue.entries.keys()
+        addressed = [
+            link
+            for link in links
+            if self._radio.has_session(link.peer)
+            and (
+                link.token is not None
+                or (link.is_child and (is_periodic or not held.isdisjoint(link.active_slots)))
+            )
+        ]
+        if addressed:
+            self._add_ack(frame, addressed, header, now)
+        if children:
+            self.schedule_period()
+        if any(self.queue.entries.keys() & link.active_slots for link in children):
+            self.schedule_remainder(now)
+        self.request_frame(now)
+
+    def _add_nacks(self, frame: FrameBuilder, children: list[HeadLink], now: float) -> None:
+        lossy = {
+            link.peer: link.take_nack(link.slot, now)
+            for link in children
+            if link.missing_mask and link.slot is not None
+        }
+        if lossy:
+            frame.add(list(lossy), encode_nacks(list(lossy.values())))
+
+    def _add_ack(self, frame: FrameBuilder, links: list[HeadLink], header: Ack, now: float) -> None:
+        peers = [link.peer for link in links]
+        echoes = [
+            (item.slot, item.token)
+            for item in links
+            if item.slot is not None and item.token is not None
+        ]
+        slots = set().union(*(link.active_slots for link in links if link.is_child))
+        max_size = min(frame.get_free_bytes(peers), MAX_ACK_BYTES)
+        if message := self.queue.take_ack(header._replace(echoes=echoes), slots, max_size, now):
+            frame.add(peers, message)
+            self._sent_at = now
+            for link in links:
+                link.token = None
+        else:
+            # The frame is nearly full, so the next one has to reach every child.
+            self._periodic_at = now
+            self.schedule_offer()
+
+    def _build_header(self, state: AckState, now: float) -> Ack:
+        """Return an ACK without entries. Held ones of another term are dropped."""
+        ticks = max(round((now + state.offset_s) * TICKS_PER_S), 0) & EPOCH_MASK
+        witness = max(state.commit, state.witness)
+        if (term := max(state.term, witness.term)) != self._queued_term:
+            self._queued_term = term
+            self.queue.clear_entries()
+        return Ack(
+            ticks,
+            ticks,
+            0,
+            state.is_serving,
+            state.is_leader,
+            witness,
+            (),
+            self._ledger.get_time_correction_s(),
+            self.authenticator.compute_witness_tag(witness),
+        )
+
+    def _queue_entries(
+        self, links: list[HeadLink], header: Ack, state: AckState, is_periodic: bool, now: float
+    ) -> None:
+        """Queue tagged entries for the slots that are due, and untagged ones for requests."""
+        self._has_news, ledger, time_s = False, self._ledger, int(now + state.offset_s)
+        rosters = {link: link.active_slots & self._own_slots for link in links}
+        share = is_periodic * compute_periodic_share(sum(map(len, rosters.values())))
+        nonces: dict[int, int] = {}
+        for link, slots in rosters.items():
+            due = link.ack_schedule.take_slots(slots, header.time_correction_s, share, now)
+            nonces |= {slot: nonce or nonces.get(slot, 0) for slot, nonce in due.items()}
+        missing = [
+            self._list_missing(link.peer, slots, time_s, now) for link, slots in rosters.items()
+        ]
+        self.backfill.add_credit(state.pending_count, state.is_serving, now)
+        requests = self.backfill.plan_requests(missing, time_s, now)
+        for slot in nonces | requests:
+            holes = ledger.get_holes(slot)
+            awaited = (holes[0][0], holes[-1][1]) if holes else None
+            slot_ack = SlotAck(slot, ledger.get_head(slot), awaited, requests.get(slot, ()))
+            if slot in nonces:
+                slot_ack = self.authenticator.add_proof(slot_ack, header, nonces[slot])
+            self.queue.add_entry(slot_ack, now)
+
+    def _list_missing(
+        self, peer: int, slots: set[int], time_s: int, now: float
+    ) -> dict[int, list[Interval]]:
+        missing = {
+            slot: subtract_intervals(holes, [(time_s - HOP_RECOVERY_S, MAX_TIME_S)])
+            for slot in sorted(slots)
+            if (holes := self._ledger.get_holes(slot))
+        }
+        for slot in slots:
+            # Only runs, whose tags cannot be guessed, deliver these counts.
+            last_s = self.authenticator.get_untrusted_time_s(peer, slot, time_s, now)
+            if last_s >= 0 and (head_s := self._ledger.get_head(slot)) < last_s:
+                missing.setdefault(slot, []).append((head_s + 1, last_s))
+        return missing
