@@ -38,8 +38,6 @@ MIN_CONTENT_BYTES = HEADER_BYTES - PREFIX_BYTES - 1
 FRAME_OVERHEAD_BYTES = HEADER_BYTES + TAG_BYTES
 MAX_FRAME_PAYLOAD_BYTES = MAX_FRAME_BYTES - FRAME_OVERHEAD_BYTES
 """A message of this size to one peer always fits a frame."""
-CHUNK_OVERHEAD_BYTES = 3
-"""The highest cost of each chunk after the first of its section."""
 CIPHER_KEY_BYTES = 16
 
 HANDSHAKE_HEADER = struct.Struct(">IIHHHH")

@@ -87,7 +87,6 @@ class Link:
         "_multicast_floor",
         "_own_audience",
         "_own_bit",
-        "_peer_ack",
         "_queue",
         "_reassembler",
         "_received_counter",
@@ -138,7 +137,6 @@ class Link:
         self._seconds_per_byte = 1 / bytes_per_s
         self._waiting: list[tuple[Item, int]] = []
         """The messages, with their priorities, that await a session."""
-        self._peer_ack = -1
         self._received_counter = self._received_mask = self._own_bit = self._multicast_floor = 0
         self._reset_session(None)
 
@@ -225,14 +223,6 @@ class Link:
         self._reset_session(None)
         self.is_hello_requested = True
 
-    def get_max_transit_s(self) -> float:
-        """Return a bound on how long the frame that was heard last has been under way, or inf.
-
-        If it acknowledges the newest frame of this end, it was built after that one had ended.
-        """
-        is_answer = self._peer_ack == self.sent_counter & 0xFFFF
-        return self.last_heard - self.sent_until if is_answer else INFINITY
-
     # Receiving
 
     def receive_frame(self, frame: bytes, now: float) -> list[bytes]:
@@ -256,7 +246,7 @@ class Link:
             raise ProtocolError(f"frame {counter} from {self.peer} is a replay")
         else:
             self._received_mask |= 1 << -distance
-        self.last_heard, self._peer_ack = now, -1
+        self.last_heard = now
         self.peer_frame_s = len(frame) * self._seconds_per_byte
         messages: list[bytes] = []
         for section in sections:
@@ -365,7 +355,6 @@ class Link:
 
     def _receive_ack(self, data: bytes, now: float) -> None:
         ack, ack_mask = ACK_DATA.unpack(data)
-        self._peer_ack = ack
         acknowledged_counter = self.sent_counter - (self.sent_counter - ack & 0xFFFF)
         received_mask = ack_mask << 1 | 1
         lost_segments: list[Chunk] = []

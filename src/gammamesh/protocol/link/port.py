@@ -216,12 +216,6 @@ class Radio:
             link.is_hello_requested, link.hello_until = True, now + SESSION_TIMEOUT_S
             self._activate_link(link)
 
-    def attach_ack(self, peer: int, now: float) -> None:
-        """Acknowledge the newest frame of `peer`, so that its `get_max_transit_s` can be finite."""
-        if (link := self._links.get(peer)) and link.keys:
-            link.ack_due_at = now
-            self._activate_link(link)
-
     def replace_keys(self, link_keys: LinkKeys) -> None:
         """End each link whose key changes, with all that it has queued."""
         for peer, key in link_keys.items():
@@ -288,11 +282,6 @@ class Radio:
     def get_frame_transit_s(self) -> float:
         """Return the usual time from the start of the frame being received to its arrival."""
         return self._received_frame_s + PROPAGATION_DELAY_S
-
-    def get_max_transit_s(self, peer: int) -> float:
-        """Return a bound on the delay of the frame from `peer` that is being received, or inf."""
-        link = self._links.get(peer)
-        return INFINITY if link is None else link.get_max_transit_s()
 
     def get_busiest_link_bytes_per_s(self, now: float) -> float:
         """Return the highest rate of a transmitter, over the last window of 10 s or more."""
