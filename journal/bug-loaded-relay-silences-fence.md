@@ -38,7 +38,7 @@ has 4 simulated sites that were not used for the fix. The 10% channel also dupli
 **Not fixed.** On the 4 km fence in single file, a route has about 15 hops, and each loaded hop takes about 1 s. The farthest detectors'
 readings are often over 18 s late.
 
-**Tests.** `tests/protocol/mesh/test_loaded_relays.py`. The 4 km fence is an expected failure in `tests/known_issues/test_open_mesh.py`.
+**Tests.** `tests/protocol/mesh/test_loaded_relays.py`. The planner now divides the 4 km fence ([central-nodes.md](central-nodes.md)), and reports such a region of an earlier plan.
 
 **What gained nothing clear** (4 sites each):
 

@@ -246,6 +246,15 @@ def test_distant_fusion_nodes_are_reported(tmp_path):
     assert "apart" not in result.stdout
 
 
+def test_the_long_routes_of_an_earlier_plan_are_reported_until_a_split(tmp_path):
+    write_site(tmp_path / "site.csv", build_site(build_lattice(100, 1)))
+    assert "Routes so long" not in run_plan("--dry-run")
+    (tmp_path / "old.toml").write_text("planner.max_hop_count = 99\nplanner.spread_nodes = true")
+    assert "--split, regions (1): 0\n" in run_plan("plan --local --config old.toml")
+    (tmp_path / "new.toml").write_text("planner.max_hop_count = 8")
+    assert "Routes so long" not in run_plan("plan --revise --split 0 --config new.toml --dry-run")
+
+
 def test_adding_a_detector_restarts_no_other_detector(tmp_path):
     fill_template(tmp_path, run_plan("--template"))
     run_plan("plan --hosts hosts.csv")

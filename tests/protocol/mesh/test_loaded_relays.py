@@ -5,11 +5,16 @@ import pytest
 
 from gammamesh.engine import SILENCE_S
 from gammamesh.model.address import is_detector
+from gammamesh.model.config.planner import PlannerConfig
 from gammamesh.model.config.radio import RadioConfig
 from gammamesh.model.reading import MAX_COUNT
+from gammamesh.planning.topology.geometry import get_points
+from gammamesh.planning.topology.network import list_active_specs
+from gammamesh.planning.topology.regions import plan_regions
 from gammamesh.protocol.codec.mesh_uplink import Batch, decode_batch, encode_batch
 from gammamesh.protocol.mesh.queues import ReadingQueue
-from tests.protocol.mesh.region import HARSH
+from tests.planning.sites import build_lattice, build_site
+from tests.protocol.mesh.region import HARSH, Region, plan_points
 from tests.protocol.mesh.test_faults import FENCE, start_region
 
 DOUBLE_FENCE = (50, 2, 39.0)
@@ -20,9 +25,7 @@ def stop_end_replica(region):
     region.stop_replica(int(np.argmin(addresses)))
 
 
-def assert_fence_keeps_reporting(shape, config):
-    region = start_region(shape, config, is_spread=True)
-    stop_end_replica(region)
+def assert_region_keeps_reporting(region):
     region.run_for(60)
     ages_s = []
     for _ in range(12):
@@ -37,7 +40,20 @@ def assert_fence_keeps_reporting(shape, config):
     "config", [RadioConfig(loss_fraction=0.05, shared_transmitter=True), HARSH]
 )
 def test_a_lossy_fence_keeps_reporting_after_its_end_replica_dies(config):
-    assert_fence_keeps_reporting(DOUBLE_FENCE, config)
+    region = start_region(DOUBLE_FENCE, config, is_spread=True)
+    stop_end_replica(region)
+    assert_region_keeps_reporting(region)
+
+
+@pytest.mark.parametrize("rank", range(3))
+def test_a_lossy_4_km_fence_keeps_reporting_after_a_replica_dies(rank):
+    points = build_lattice(100, 1, 39.0) + np.random.default_rng(0).uniform(-10, 10, (100, 2))
+    layouts = plan_regions(build_site(points), PlannerConfig())
+    specs = max(map(list_active_specs, layouts), key=len)
+    region = Region(plan_points(get_points(specs), 0), HARSH)
+    region.run_for(30)
+    region.stop_replica(rank)
+    assert_region_keeps_reporting(region)
 
 
 def test_late_readings_of_the_largest_counts_block_no_relay():

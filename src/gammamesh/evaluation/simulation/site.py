@@ -8,7 +8,7 @@ from gammamesh.engine import calibrate_region
 from gammamesh.model.config import Config
 from gammamesh.model.config.planner import PlannerConfig
 from gammamesh.model.config.radio import RadioConfig
-from gammamesh.model.site import Site
+from gammamesh.model.site import RegionLayout, Site
 from gammamesh.planning.deployment.planner import Deployment, plan_deployment
 from gammamesh.simulator.ground_truth.layouts import generate_site
 from gammamesh.simulator.ground_truth.scenario import LayoutName, Scenario
@@ -57,11 +57,18 @@ def prepare_site(spec: SiteSpec) -> PreparedSite:
         assign_endpoint=lambda name, _: (name, 0),
         nonce_source=Random(spec.seed).randbytes,
     )
-    counts = World(site, Scenario(seed=spec.seed)).draw_counts(0, START_S)
-    calibrations = tuple(
+    calibrations = calibrate_site(site, config, deployment.layouts, spec.seed)
+    return PreparedSite(site, config, deployment, calibrations)
+
+
+def calibrate_site(
+    site: Site, config: Config, layouts: tuple[RegionLayout, ...], seed: int
+) -> tuple[bytes, ...]:
+    """Return each region's calibration from the source-free seconds before `START_S`."""
+    counts = World(site, Scenario(seed=seed)).draw_counts(0, START_S)
+    return tuple(
         calibrate_region(
             layout, config.detection, counts[:, [detector.index for detector in layout.detectors]]
         )
-        for layout in deployment.layouts
+        for layout in layouts
     )
-    return PreparedSite(site, config, deployment, calibrations)

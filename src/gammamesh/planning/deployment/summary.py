@@ -13,10 +13,15 @@ from gammamesh.model.decision import Source
 from gammamesh.planning.deployment.master import MasterPlan
 from gammamesh.planning.topology.network import Network, list_active_specs
 from gammamesh.planning.topology.revision import Changes
-from gammamesh.planning.topology.routes import list_fragile_detectors, measure_tree
+from gammamesh.planning.topology.routes import (
+    list_fragile_detectors,
+    measure_failover_depth,
+    measure_tree,
+)
 
+MAX_FAILOVER_HOP_COUNT = 12
 MAX_NODE_SPAN_M = 500.0
-"""A compact region's fusion nodes are about 250 m apart. They need a direct radio path."""
+"""The spread nodes of a compact region are about 250 m apart. They need a direct radio path."""
 
 
 def format_names(label: str, names: Sequence[str], separator: str = " ") -> Iterator[str]:
@@ -72,6 +77,15 @@ def _describe_radio_risks(network: Network) -> Iterator[str]:
                 map(list_active_specs, network.layouts), network.topologies, strict=True
             )
             for detector in list_fragile_detectors(topology.parents)
+        ],
+    )
+    yield from format_names(
+        "Routes so long after a node's failure that detectors may read as silent; revise with "
+        "--split, regions",
+        [
+            str(region)
+            for region, topology in enumerate(network.topologies)
+            if measure_failover_depth(topology.parents) > MAX_FAILOVER_HOP_COUNT
         ],
     )
     spans_m = [pdist(topology.node_positions).max(initial=0) for topology in network.topologies]

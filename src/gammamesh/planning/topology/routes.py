@@ -38,6 +38,12 @@ def measure_depths(parents: list[list[int]], failed: set[int]) -> dict[int, int]
     return depths
 
 
+def measure_failover_depth(parents: list[list[int]]) -> int:
+    """Return the longest route that the failure of one node leaves."""
+    nodes = {peer for peers in parents for peer in peers if peer < 0}
+    return max(max(measure_depths(parents, {node}).values(), default=0) for node in nodes)
+
+
 def list_fragile_detectors(parents: list[list[int]]) -> list[int]:
     """Return the detectors that the failure of one other detector or one node disconnects.
 
