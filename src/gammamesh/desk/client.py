@@ -68,11 +68,23 @@ class DeskClient:
         body, status_code = self._request("POST", path, json=fields)
         return body, status_code == httpx.codes.OK
 
+    def fetch_content(self, path: str, timeout_s: float, parameters: dict[str, Any]) -> bytes:
+        """Return the whole body of a file."""
+        with self._convert_errors():
+            response = self._client.get(self.url + path, params=parameters, timeout=timeout_s)
+            self._check_status(response)
+            return response.content
+
     def _request(self, method: str, path: str, **options: Any) -> tuple[Any, int]:
-        try:
+        with self._convert_errors():
             response = self._client.request(method, self.url + path, **options)
             self._check_status(response)
             return response.json(), response.status_code
+
+    @contextlib.contextmanager
+    def _convert_errors(self) -> Iterator[None]:
+        try:
+            yield
         except (httpx.TransportError, httpx.InvalidURL, ValueError) as error:
             raise DeskError(f"{self.url}: no answer from a desk: {error}") from error
 

@@ -23,6 +23,7 @@ from gammamesh.desk.api import (
     known_sources,
     logins,
     operations,
+    packages,
     patrol,
     regions,
     sessions,
@@ -123,6 +124,7 @@ def build_application(desk: Desk) -> ASGIApp:
         dispatches,
         patrol,
         attachments,
+        packages,
     ):
         application.include_router(module.router)
     application.mount("/", StaticFiles(directory=CONSOLE_DIRECTORY, html=True))

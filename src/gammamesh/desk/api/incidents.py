@@ -114,8 +114,11 @@ async def list_incident_history(
     limit: Annotated[int, Query(ge=1, le=1000, description="The newest, per region.")] = 100,
 ) -> Response:
     """The decisions about an incident in all its regions, always including the first."""
+    return build_json_response(await read_history(desk, require_entry(desk, incident_id), limit))
+
+
+async def read_history(desk: Desk, entry: Entry, limit: int) -> list[HistoryEntry]:
     entries: dict[tuple[int, int, int], HistoryEntry] = {}
-    entry = require_entry(desk, incident_id)
     require_decisions(desk, entry.incident.regions)
     for history in reversed(entry.evidence.histories):
         region, first = history.region, history.opening.sequence
@@ -143,8 +146,7 @@ async def list_incident_history(
                     is_lost=received in lost,
                     omitted_count=omitted_count * (decision.sequence == first),
                 )
-    ordered = sorted(entries.values(), key=lambda item: (item.time_s, item.region, item.sequence))
-    return build_json_response(ordered)
+    return sorted(entries.values(), key=lambda item: (item.time_s, item.region, item.sequence))
 
 
 @router.get("/incidents/{incident_id}/escalations", **describe_route(list[float]))

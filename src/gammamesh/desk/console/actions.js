@@ -36,6 +36,7 @@ const ACCEPTANCE_EFFECT =
 const SERVICE_UNAVAILABLE = 503;
 const RETRY_LIFETIME_MS = 120_000;
 const TRANSFER_TIMEOUT_MS = 900_000;
+const INCOMPLETE_HEADERS = ["X-Incomplete-Regions", "X-Omission-Count"];
 const FIELD_NAMES = { polygon_m: "points", route_m: "points", expires_at: "expiry" };
 const unconfirmedKeys = new Map();
 
@@ -278,12 +279,22 @@ export const actions = {
       ? postRecord(buildPath("inspections", id, "notes"), { text }, "Note saved")
       : postRecord(buildPath("inspections", id, "close"), { text }, "Finding saved"),
   signHandover: ({ text }) => postRecord("api/handover", { text }, "Handover signed"),
+  async downloadPackage({ id }) {
+    showToast("Fetching the readings over the radio. This can take two minutes.", "warning");
+    const path = buildPath("incidents", id, "package");
+    const response = await actions.download({ path, name: `incident-${id}.zip` });
+    if (response.headers.has("X-Omission-Count"))
+      showToast("The package is incomplete. Its report says what is missing.", "error");
+    else showToast(`The package of incident ${id} is saved`);
+  },
   async download({ path, name }) {
     const response = await sendRequest(path, { timeoutMs: TRANSFER_TIMEOUT_MS });
     const href = URL.createObjectURL(await response.blob());
-    if (response.headers.has("X-Incomplete-Regions")) name = `incomplete-${name}`;
+    if (INCOMPLETE_HEADERS.some((header) => response.headers.has(header)))
+      name = `incomplete-${name}`;
     Object.assign(document.createElement("a"), { href, download: name }).click();
     URL.revokeObjectURL(href);
+    return response;
   },
   async copy({ text, name = text }) {
     await navigator.clipboard.writeText(text);

@@ -1,12 +1,16 @@
 """Cursor-on-Target 2.0 events, which a TAK client draws as markers."""
 
 import math
-from datetime import UTC, datetime
 from typing import NamedTuple
 from xml.etree import ElementTree
 
 from gammamesh.desk.types.schema import Incident
-from gammamesh.desk.types.xml_text import add_children, format_decimal, serialize_document
+from gammamesh.desk.types.xml_text import (
+    add_children,
+    format_date_time,
+    format_decimal,
+    serialize_document,
+)
 
 RADIUS_SIGMAS = math.sqrt(-2 * math.log(0.05))
 """The radius that holds 95% of a circular normal distribution. `ce` is one sigma."""
@@ -88,7 +92,7 @@ def encode_ping(sender_uid: str, unix_time: float) -> bytes:
 def _build_event(
     uid: str, event_type: str, unix_time: float, lifetime_s: float
 ) -> ElementTree.Element:
-    start, stale = _format_time(unix_time), _format_time(unix_time + lifetime_s)
+    start, stale = format_date_time(unix_time), format_date_time(unix_time + lifetime_s)
     times = {"time": start, "start": start, "stale": stale}
     return ElementTree.Element("event", times, version="2.0", uid=uid, type=event_type, how="m-f")
 
@@ -96,8 +100,3 @@ def _build_event(
 def _add_point(event: ElementTree.Element, latitude: float, longitude: float, sigma_m: str) -> None:
     degrees = {"lat": format_decimal(latitude), "lon": format_decimal(longitude)}
     ElementTree.SubElement(event, "point", degrees, hae=UNKNOWN_M, ce=sigma_m, le=UNKNOWN_M)
-
-
-def _format_time(unix_time: float) -> str:
-    text = datetime.fromtimestamp(unix_time, UTC).isoformat(timespec="milliseconds")
-    return text.replace("+00:00", "Z")

@@ -1,6 +1,7 @@
 """What all of the desk's XML formats share."""
 
 import re
+from datetime import UTC, datetime
 from decimal import Decimal
 from xml.etree import ElementTree
 
@@ -10,6 +11,12 @@ NON_XML_CHARACTER = re.compile("[^\t\n\r\x20-\ud7ff\ue000-\ufffd\U00010000-\U001
 def format_decimal(value: float) -> str:
     """xs:decimal has no exponents, which `str` uses near the equator and the Greenwich meridian."""
     return format(Decimal(repr(value)), "f")
+
+
+def format_date_time(unix_time: float) -> str:
+    """Return an xs:dateTime in UTC, with milliseconds."""
+    text = datetime.fromtimestamp(unix_time, UTC).isoformat(timespec="milliseconds")
+    return text.replace("+00:00", "Z")
 
 
 def add_children(parent: ElementTree.Element, **texts: str) -> None:

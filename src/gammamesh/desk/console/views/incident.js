@@ -112,7 +112,19 @@ export function renderIncident(id) {
             renderDispatchControl(incident),
             div({ class: "push" }),
             renderRegistrationLink(incident),
+          ),
+          div(
+            { class: "buttons" },
             a({ class: "button", href: `#/report/${incident.incident}` }, "Report"),
+            button(
+              {
+                "data-action": "downloadPackage",
+                "data-id": incident.incident,
+                title: "A zip file for a reachback team, with an N42 file",
+                ...getGuardAttributes(incident.incident),
+              },
+              "Evidence package",
+            ),
           ),
         ),
         renderSection(
