@@ -57,7 +57,7 @@ def test_search_finds_a_position_as_the_console_shows_it(history_desk):
     [
         ("from=yesterday", "parameter from is invalid"),
         ("from=2027-02-01&to=2027-01-01", "must be later"),
-        ("since=2027-01-01", "since is unknown. This request takes: all, from, q, to."),
+        ("since=2027-01-01", "since is unknown. This request takes: all, from, q, time_zone, to."),
         ("all=true&all=false", "all may be given only once"),
     ],
 )

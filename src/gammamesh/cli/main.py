@@ -35,6 +35,7 @@ COMMANDS = {
     "backup": "Back up a node or desk, which may be running.",
     "restore": "Restore a stopped node or desk from a backup.",
     "package": "Write an incident's evidence as a zip file, with an N42 file.",
+    "report": "Write the report of a shift or a month, as HTML and CSV.",
     "export": "Write archived counts in a form that `replay` reads.",
     "simulate": "Run seeded fault simulations of whole clusters on a virtual clock.",
     "chaos": "Inject faults into a live cluster and check the recorded history.",

@@ -53,6 +53,7 @@ from gammamesh.desk.types.schema import (
     UnverifiedRecord,
 )
 from gammamesh.desk.types.wording import describe_incomplete_regions
+from gammamesh.desk.watch_log import WatchLog
 from gammamesh.model.config import Config
 from gammamesh.model.decision import Acceptance, Reason
 from gammamesh.model.plan import DeskPlan
@@ -174,6 +175,7 @@ class Desk:
             PeerFollower(url, credentials.operator_token, options.peer_tls_context, self.log)
             for url in options.peer_urls
         ]
+        self.watch_log = WatchLog(store, plan.desk_index, self.peers)
         self.attachments = AttachmentReplicator(
             store.attachments,
             self.log,
@@ -216,6 +218,8 @@ class Desk:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self.mirror.run_writer())
             tasks.create_task(self.announcer.run())
+            tasks.create_task(self.announcer.run_marks())
+            tasks.create_task(self.watch_log.run())
             tasks.create_task(self._run_inspections())
             tasks.create_task(self._send_acceptances())
             tasks.create_task(self._share_lost_histories())
@@ -250,6 +254,7 @@ class Desk:
             await asyncio.sleep(INSPECTION_INTERVAL_S / self.clock.speed)
             self.statuses.mark_fetched_regions()
             records = (await self.statuses.read_snapshot()).statuses
+            await self.watch_log.observe_statuses(records, time.time())
             await self.statuses.store_outages()
             for record in records:
                 region, now = record.region, self.clock.get_now()

@@ -45,6 +45,7 @@ class SiteMap(Struct, kw_only=True):
     strength_caveat: str
     reason_texts: dict[str, str]
     cause_texts: dict[str, str]
+    incident_cause_labels: dict[str, str]
     region_bounds_m: list[Bounds]
     node_names: tuple[tuple[str, ...], ...]
     detector_ids: list[str]

@@ -84,3 +84,37 @@ def test_no_control_opens_a_print_dialog_that_blocks_the_page(screen, view):
     screen.open_view(view)
     expect(screen.page.locator("#page")).to_contain_text("Ctrl+P")
     expect(screen.page.get_by_role("button", name="Print")).to_have_count(0)
+
+
+def download_file(screen, label):
+    with screen.page.expect_download() as download:
+        screen.get_button(label).click()
+    return download.value.suggested_filename, download.value.path().read_bytes()
+
+
+def test_a_finding_outlasts_a_note_and_reaches_the_period_report(screen):
+    screen.publish(build_alarm_source())
+    screen.open_view("incident/0-2")
+    screen.panel.get_by_label("Cause").select_option("medical")
+    screen.panel.get_by_label("Nuclide").fill(" I-131 ")
+    screen.panel.get_by_label("Dose rate").fill("1,500")
+    screen.panel.get_by_label("Note").fill("A taxi")
+    screen.get_button("Add note").click()
+    expect(screen.panel.locator(".record")).to_have_count(1)
+    screen.get_button("Innocent").click()
+    expect(screen.toast).to_contain_text('"Dose rate" must be a number')
+    screen.panel.get_by_label("Dose rate").fill("0,35")
+    screen.record_disposition("0-2", "Innocent")
+    expect(screen.panel.locator(".record").last).to_contain_text("(Medical, I-131, 0.35 µSv/h)")
+    screen.open_view("history")
+    assert b'<td class="text">Medical</td>' in download_file(screen, "Period report (HTML)")[1]
+    assert b'"cause","medical","count",1' in download_file(screen, "Period report (CSV)")[1]
+
+
+def test_an_incomplete_evidence_package_is_saved_and_marked(screen):
+    screen.publish(build_alarm_source())
+    screen.desk.link.lost_regions.add(0)
+    screen.open_view("incident/0-2")
+    name, content = download_file(screen, "Evidence package")
+    assert (name, content[:2]) == ("incomplete-incident-0-2.zip", b"PK")
+    expect(screen.toast).to_contain_text("The package is incomplete")

@@ -26,6 +26,7 @@ from gammamesh.desk.api import (
     packages,
     patrol,
     regions,
+    reports,
     sessions,
 )
 from gammamesh.desk.api.errors import EXCEPTION_HANDLERS
@@ -125,6 +126,7 @@ def build_application(desk: Desk) -> ASGIApp:
         patrol,
         attachments,
         packages,
+        reports,
     ):
         application.include_router(module.router)
     application.mount("/", StaticFiles(directory=CONSOLE_DIRECTORY, html=True))

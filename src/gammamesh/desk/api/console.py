@@ -18,7 +18,12 @@ from gammamesh.desk.service import Desk
 from gammamesh.desk.site_map import SiteMap, fit_mercator_transform
 from gammamesh.desk.types.records import MAX_ATTACHMENT_SIZE
 from gammamesh.desk.types.schema import DeskHealth, RegionHealthRecord
-from gammamesh.desk.types.wording import CAUSE_TEXTS, REASON_TEXTS, STRENGTH_CAVEAT
+from gammamesh.desk.types.wording import (
+    CAUSE_TEXTS,
+    INCIDENT_CAUSE_LABELS,
+    REASON_TEXTS,
+    STRENGTH_CAVEAT,
+)
 
 OVERVIEW_WAIT_S = 1.0
 
@@ -51,6 +56,7 @@ def encode_site_map(desk: Desk) -> bytes:
         strength_caveat=STRENGTH_CAVEAT,
         reason_texts={reason.value: text for reason, text in REASON_TEXTS.items()},
         cause_texts={cause.value: text for cause, text in CAUSE_TEXTS.items()},
+        incident_cause_labels=INCIDENT_CAUSE_LABELS,
         region_bounds_m=[layout.bounds_m for layout in layouts],
         node_names=desk.plan.node_names,
         detector_ids=[detector.id for detector in detectors],

@@ -1,5 +1,6 @@
 """Incidents, their history and counts, and their exports."""
 
+import asyncio
 import itertools
 import math
 import time
@@ -17,6 +18,7 @@ from gammamesh.desk.api.support import (
     build_json_response,
     describe_route,
 )
+from gammamesh.desk.documents.incident_facts import list_facts
 from gammamesh.desk.incidents.projection import Entry
 from gammamesh.desk.notifications.cap import CAP_MEDIA_TYPE, build_atom_feed
 from gammamesh.desk.service import Desk
@@ -97,7 +99,8 @@ async def export_csv(
     desk: ViewerDesk, search: Search, include_closed: IncludeClosed = False
 ) -> Response:
     """The incidents as CSV. Text that a spreadsheet would evaluate starts with an apostrophe."""
-    content = build_csv(await select_incidents(desk, search, include_closed))
+    facts = await list_facts(desk, await select_incidents(desk, search, include_closed))
+    content = await asyncio.to_thread(build_csv, facts)
     return Response(content, 200, build_completeness_headers(desk), "text/csv")
 
 

@@ -29,8 +29,16 @@ from gammamesh.desk.api.support import (
 )
 from gammamesh.desk.refill import PeerState
 from gammamesh.desk.service import Desk
-from gammamesh.desk.types.records import Disposition, Record, sort_records
+from gammamesh.desk.types.records import (
+    FINDING_FIELDS,
+    Disposition,
+    DoseRate,
+    IncidentCause,
+    Record,
+    sort_records,
+)
 from gammamesh.desk.types.schema import Handover, InspectionItem, RecordPage
+from gammamesh.desk.types.text import Name
 from gammamesh.model.decision import Verdict
 from gammamesh.model.version import PROTOCOL_VERSION, describe_version_mismatch
 
@@ -42,7 +50,13 @@ router = APIRouter(prefix="/api", tags=["operations"])
 
 
 class DispositionAction(IncidentAction, kw_only=True):
+    """`dose_rate_usv_h` is a measured one. `container` is a container's number, or a plate."""
+
     disposition: Disposition
+    cause: IncidentCause | None = None
+    nuclide: Name | None = None
+    dose_rate_usv_h: DoseRate | None = None
+    container: Name | None = None
 
 
 class OutageAction(Action, kw_only=True):
@@ -83,6 +97,10 @@ async def submit_note(
 async def record_disposition(author: Operator, incident_id: str, request: Request) -> Response:
     """Record what the source was. All but `threat` close the incident once its signal is gone."""
     action = await read_body(request, DispositionAction)
+    if action.cause == "illicit" and action.disposition in ("false", "innocent"):
+        raise HTTPException(422, "An illicit source is a threat. Record that, or another cause.")
+    values = {name: getattr(action, name) for name in FINDING_FIELDS}
+    finding = {name: value for name, value in values.items() if value is not None}
 
     def check_revision() -> dict[str, Any]:
         entry = require_entry(author.desk, incident_id)
@@ -92,7 +110,12 @@ async def record_disposition(author: Operator, incident_id: str, request: Reques
         return {"seen": seen, "supersedes": seen.dispositions, "sequences": sequences}
 
     return await author.submit_record(
-        "disposition", incident_id, action, check_revision, disposition=action.disposition
+        "disposition",
+        incident_id,
+        action,
+        check_revision,
+        disposition=action.disposition,
+        **finding,
     )
 
 

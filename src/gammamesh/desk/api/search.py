@@ -4,20 +4,24 @@ import math
 import re
 from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
-from datetime import UTC, datetime
-from typing import Annotated, TypeVar
+from datetime import datetime
+from typing import Annotated, NamedTuple, TypeVar
+from zoneinfo import ZoneInfo
 
 import msgspec
 from fastapi import Depends, HTTPException, Query
 
 from gammamesh.desk.types.records import Record
+from gammamesh.desk.types.schedule import PORTABLE_ZONES, load_zone
 from gammamesh.desk.types.schema import AcceptedBackground, Incident, InspectionItem, KnownSource
 
 UNSEARCHED_FIELDS = {"revision", "seen", "covers", "supersedes", "overruled_by", "login", "session"}
 ID_FIELDS = {"id", "subject", "acceptance"}
 DEGREE_FIELDS = {"latitude", "longitude"}
 INCIDENT_ID_PATTERN = re.compile(r"\d+-\d+(\.\d+)*")
-TIME_DESCRIPTION = "Unix time, or an ISO 8601 date or time, in UTC unless it has an offset."
+TIME_DESCRIPTION = "Unix time, or an ISO 8601 date or time, in time_zone unless it has an offset."
+MAX_UNIX_TIME = 1e11
+"""Later times would overflow a date in some time zones."""
 
 Item = TypeVar("Item", bound=AcceptedBackground | Incident | InspectionItem | KnownSource | Record)
 
@@ -46,24 +50,45 @@ class HistoryFilter:
         return all(any(_has_word(*field, word) for field in fields) for word in self.words)
 
 
+class LocalPeriod(NamedTuple):
+    from_at: float
+    to_at: float
+    zone: ZoneInfo
+
+
+async def parse_period(
+    start: Annotated[datetime | None, Query(alias="from", description=TIME_DESCRIPTION)] = None,
+    end: Annotated[datetime | None, Query(alias="to", description="Exclusive; as from.")] = None,
+    time_zone: Annotated[str, Query(description="An IANA name.")] = "UTC",
+) -> LocalPeriod:
+    if time_zone not in PORTABLE_ZONES or (zone := load_zone(time_zone)) is None:
+        message = "The parameter time_zone must be an IANA name, such as Europe/Amsterdam."
+        raise HTTPException(422, message)
+    from_at, to_at = _convert_time(start, zone, -math.inf), _convert_time(end, zone, math.inf)
+    if from_at >= to_at:
+        raise HTTPException(422, "The parameter to must be later than the parameter from.")
+    return LocalPeriod(from_at, to_at, zone)
+
+
+Period = Annotated[LocalPeriod, Depends(parse_period)]
+
+
 async def parse_history_filter(
+    period: Period,
     text: Annotated[
         str, Query(alias="q", max_length=200, description="Words that must all occur, in any case.")
     ] = "",
-    start: Annotated[datetime | None, Query(alias="from", description=TIME_DESCRIPTION)] = None,
-    end: Annotated[datetime | None, Query(alias="to", description="Exclusive; as from.")] = None,
 ) -> HistoryFilter:
-    from_at, to_at = _convert_time(start, -math.inf), _convert_time(end, math.inf)
-    if from_at >= to_at:
-        raise HTTPException(422, "The parameter to must be later than the parameter from.")
-    return HistoryFilter(text.casefold().split(), from_at, to_at)
+    return HistoryFilter(text.casefold().split(), period.from_at, period.to_at)
 
 
 Search = Annotated[HistoryFilter, Depends(parse_history_filter)]
 
 
-def _convert_time(value: datetime | None, default: float) -> float:
-    return default if value is None else value.replace(tzinfo=value.tzinfo or UTC).timestamp()
+def _convert_time(value: datetime | None, zone: ZoneInfo, default: float) -> float:
+    if value is None:
+        return default
+    return min(max(value.replace(tzinfo=value.tzinfo or zone).timestamp(), 0.0), MAX_UNIX_TIME)
 
 
 def _get_start_time(item: Item) -> float:

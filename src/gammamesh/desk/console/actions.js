@@ -28,6 +28,7 @@ import {
   state,
 } from "./state.js";
 import { suggestCallSign } from "./views/dispatch.js";
+import { describeFinding, readFinding } from "./views/finding.js";
 import { DISPOSITION_LABELS } from "./views/parts.js";
 import { describeConflict } from "./views/records.js";
 
@@ -189,12 +190,15 @@ export const actions = {
       return postRecord(buildPath("incidents", id, "accept"), fields, "Acceptance recorded");
     }
     const label = DISPOSITION_LABELS[response];
+    const finding = readFinding(incident.incident);
     if (response !== "threat") {
-      const effect = `will be recorded as "${label}", and all recipients will be told to stand down.`;
+      const details = describeFinding(finding) || (response === "resolved" && describeFinding(incident));
+      const effect = `will be recorded as "${label}" (${details || "no cause stated"}), and all recipients will be told to stand down.`;
       await requireConfirmation("Issue the all-clear", `${subject} ${effect}`);
     }
     const path = buildPath("incidents", id, "disposition");
-    return postRecord(path, { ...fields, disposition: response }, `Recorded: ${label}`);
+    await postRecord(path, { ...fields, ...finding, disposition: response }, `Recorded: ${label}`);
+    deleteDraft(`finding:${incident.incident}`);
   },
   async dispatch({ id, patrol, text }) {
     patrol = patrol?.trim() || suggestCallSign(getSeenIncident(id));

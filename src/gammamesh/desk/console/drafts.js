@@ -103,6 +103,13 @@ export function moveDraftText(sourceKey, key) {
   updateDraft(key, { text });
 }
 
+/** Give the fields of the draft `sourceKey` to that of `key`, whose own take precedence. */
+export function moveDraft(sourceKey, key) {
+  if (!edited.has(sourceKey)) return;
+  updateDraft(key, { ...getDraft(sourceKey), ...getDraft(key) });
+  deleteDraft(sourceKey);
+}
+
 export function saveInput({ target }) {
   const key = target.form?.dataset.draft;
   const value = target.type === "checkbox" ? target.checked : target.value;

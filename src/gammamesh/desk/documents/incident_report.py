@@ -6,7 +6,7 @@ import threading
 from gammamesh.desk.documents.content import PackageContent
 from gammamesh.desk.documents.templates import render_template
 from gammamesh.desk.types.records import Record, sort_records
-from gammamesh.desk.types.wording import DISPOSITION_LABELS
+from gammamesh.desk.types.wording import DISPOSITION_LABELS, describe_finding
 
 RECORD_VERBS = {
     "acknowledgement": "acknowledged",
@@ -55,5 +55,6 @@ def _describe_record(record: Record) -> str:
         record.attachment and record.attachment.name,
         record.limits and record.limits.name,
         record.disposition and DISPOSITION_LABELS[record.disposition],
+        (finding := describe_finding(record)) and f"({finding})",
     )
     return " ".join(name for name in names if name)

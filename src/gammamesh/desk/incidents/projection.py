@@ -3,7 +3,7 @@
 import itertools
 import math
 from collections.abc import Iterable, Mapping, Sequence
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 from msgspec import structs
 
@@ -18,7 +18,7 @@ from gammamesh.desk.types.history_index import (
     list_track_estimates,
     select_best_history,
 )
-from gammamesh.desk.types.records import SYSTEM_OPERATOR, Record, sort_records
+from gammamesh.desk.types.records import FINDING_FIELDS, SYSTEM_OPERATOR, Record, sort_records
 from gammamesh.desk.types.revisions import (
     REOPENED_TEXT,
     Revision,
@@ -287,7 +287,23 @@ class IncidentProjection:
                 max(MIN_SUGGESTED_RADIUS_M, math.ceil(SUGGESTED_LIMIT_FACTOR * source.radius_m)),
             ),
             records=records,
+            **_collect_finding(records, assessment.disposition),
         )
+
+
+def _collect_finding(records: Sequence[Record], disposition: Record | None) -> dict[str, Any]:
+    """Return FINDING_FIELDS. Resolving a threat keeps what was found out about it."""
+    sources = [disposition] if disposition else []
+    if disposition and disposition.disposition in ("threat", "resolved"):
+        sources += (
+            item for item in reversed(records) if item.disposition in ("threat", "resolved")
+        )
+    return {
+        name: value
+        for record in reversed(sources)
+        for name in FINDING_FIELDS
+        if (value := getattr(record, name)) is not None
+    }
 
 
 def _list_endings(histories: Sequence[RegionIncidentHistory]) -> list[RegionIncidentHistory]:

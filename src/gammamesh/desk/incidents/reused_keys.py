@@ -15,6 +15,7 @@ from msgspec import structs
 
 from gammamesh.desk.types.records import (
     CONFLICT_PREFIX,
+    FINDING_FIELDS,
     SYSTEM_OPERATOR,
     Record,
 )
@@ -29,6 +30,7 @@ REQUEST_FIELDS = (
     "limits",
     "patrol",
     "attachment",
+    *FINDING_FIELDS,
 )
 
 

@@ -1,6 +1,7 @@
 """Hands each changed incident to the outbox, unless its notification has to wait."""
 
 import asyncio
+import itertools
 import time
 from collections.abc import Callable, Iterable
 
@@ -13,6 +14,7 @@ from gammamesh.desk.notifications.deferral import (
     may_be_outdated,
 )
 from gammamesh.desk.notifications.outbox import Announcement, Outbox
+from gammamesh.desk.notifications.report_marks import has_mark, record_marks
 from gammamesh.desk.notifications.simulation import (
     has_only_simulated_evidence,
     record_simulation_end,
@@ -97,6 +99,25 @@ class Announcer:
         """`incident_id` is a survivor's."""
         was_simulated = self._was_simulated(self._projection.entries[incident_id])
         return self._outbox.is_exercise(incident_id, was_simulated)
+
+    def was_exercise(self, entry: Entry) -> bool:
+        """Unlike `is_exercise`, this is False for an earlier real incident during a drill."""
+        ids = entry.incident.incident, *entry.incident.merged_incidents
+        return not any(map(self._outbox.is_announced_as_real, ids)) and (
+            self._outbox.is_simulated
+            or has_mark(self._log, "drill", ids)
+            or self._was_simulated(entry)
+        )
+
+    async def run_marks(self) -> None:
+        """Record the marks of the stored notifications, and then those of each new one."""
+        notifications, changed, count = self._outbox.notifications, self._outbox.changed, 0
+        while True:
+            revision, new_count = changed.revision, len(notifications) - count
+            newest = list(itertools.islice(reversed(notifications.values()), new_count))
+            count += new_count
+            await self._log.merge(record_marks(newest, self._log))
+            await changed.wait_for_change(revision, RENEWAL_CHECK_INTERVAL_S)
 
     def may_queued_all_clear_be_outdated(self, incident_id: str) -> bool:
         if (entry := self._projection.find_entry(incident_id)) is None:

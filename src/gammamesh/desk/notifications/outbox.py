@@ -191,8 +191,10 @@ class Outbox:
 
     def is_exercise(self, incident_id: str, was_simulated: bool) -> bool:
         """On a real site, an incident that has been announced as real stays so."""
-        is_announced = bool(self._list_history(incident_id, is_exercise=False))
-        return self._is_exercise or (was_simulated and not is_announced)
+        return self._is_exercise or (was_simulated and not self.is_announced_as_real(incident_id))
+
+    def is_announced_as_real(self, incident_id: str) -> bool:
+        return bool(self._list_history(incident_id, is_exercise=False))
 
     def prepare_announcement(self, entry: Entry, was_simulated: bool) -> Announcement:
         """`was_simulated`: all evidence of `entry` is from before the site became real."""

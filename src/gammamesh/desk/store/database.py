@@ -19,6 +19,7 @@ from gammamesh.desk.types.histories import ReceivedDecision, RegionIncidentHisto
 from gammamesh.desk.types.notification import Notification
 from gammamesh.desk.types.records import Record
 from gammamesh.desk.types.released_logs import StoredHistory
+from gammamesh.desk.types.watch_log import SegmentKey, WatchSegment
 from gammamesh.model.decision import Acceptance
 from gammamesh.model.errors import InputError
 from gammamesh.protocol.codec.desk_messages import WitnessedCommits
@@ -35,6 +36,8 @@ VERSION_2_TABLES = (
 )
 VERSION_3_TABLE = """CREATE TABLE lost_decisions (
     region INTEGER, sequence INTEGER, epoch INTEGER, body BLOB, UNIQUE (region, sequence, epoch))"""
+VERSION_4_TABLE = """CREATE TABLE watch_log (
+    desk INTEGER, start_at REAL, end_at REAL, body BLOB, UNIQUE (start_at, desk))"""
 SCHEMA = f"""
 CREATE TABLE decisions (region INTEGER, sequence INTEGER, body BLOB, UNIQUE (region, sequence));
 CREATE TABLE witnesses (region INTEGER PRIMARY KEY, body BLOB);
@@ -43,6 +46,7 @@ CREATE TABLE records (id TEXT UNIQUE, body BLOB);
 CREATE TABLE notices (key TEXT UNIQUE, is_pending INTEGER, body BLOB, payload BLOB);
 {";".join(VERSION_2_TABLES)};
 {VERSION_3_TABLE};
+{VERSION_4_TABLE};
 """
 PUT_DECISION = "INSERT OR REPLACE INTO decisions VALUES (?, ?, ?)"
 PUT_LOST_DECISION = "INSERT OR REPLACE INTO lost_decisions VALUES (?, ?, ?, ?)"
@@ -56,6 +60,7 @@ PUT_NOTIFICATION = (
 )
 MARK_DELIVERED = "UPDATE notices SET is_pending = 0 WHERE key = ?"
 PUT_COUNTER = "INSERT OR REPLACE INTO counters VALUES (?, ?)"
+PUT_WATCH_SEGMENT = "INSERT OR REPLACE INTO watch_log VALUES (?, ?, ?, ?)"
 EVIDENCE_PREFIX = "evidence."
 ATTENTION_PREFIX = "attention."
 UNWATCHED_PREFIX = "unwatched."
@@ -86,6 +91,7 @@ class StoredDesk(NamedTuple):
     attention_times: dict[str, float]
     notifications: list[Notification]
     pending_notification_keys: list[str]
+    watch_end_times: dict[SegmentKey, float]
 
 
 def _encode_row(value: object) -> bytes:
@@ -127,7 +133,11 @@ def _migrate_version_2(connection: sqlite3.Connection) -> None:
         connection.execute(statement, (_encode_row(history), row_id))
 
 
-FILE_FORMAT = FileFormat(3, SCHEMA, (_migrate_version_1, _migrate_version_2))
+def _migrate_version_3(connection: sqlite3.Connection) -> None:
+    connection.execute(VERSION_4_TABLE)
+
+
+FILE_FORMAT = FileFormat(4, SCHEMA, (_migrate_version_1, _migrate_version_2, _migrate_version_3))
 
 
 class DeskStore:
@@ -225,6 +235,12 @@ class DeskStore:
             pending_notification_keys=[
                 key for (key,) in execute("SELECT key FROM notices WHERE is_pending ORDER BY rowid")
             ],
+            watch_end_times={
+                SegmentKey(desk, start_at): end_at
+                for desk, start_at, end_at in execute(
+                    "SELECT desk, start_at, end_at FROM watch_log"
+                )
+            },
         )
 
     def _select_counters(self, prefix: str) -> dict[str, Any]:
@@ -313,6 +329,26 @@ class DeskStore:
         """Store each incident's `attention_at`."""
         await self._write(
             {(PUT_COUNTER, ATTENTION_PREFIX + key): (value,) for key, value in times.items()}
+        )
+
+    async def write_watch_segments(self, segments: Iterable[WatchSegment]) -> None:
+        await self._write(
+            {
+                (PUT_WATCH_SEGMENT, item.desk, item.start_at): (item.end_at, _encode_row(item))
+                for item in segments
+            }
+        )
+
+    async def read_watch_segments(self, from_at: float, to_at: float) -> list[WatchSegment]:
+        """Return those that start in the period. A later item replaces one with the same key."""
+        unwritten = [
+            _decode_row(columns[1], WatchSegment)
+            for (statement, *key), columns in self._unwritten.items()
+            if statement == PUT_WATCH_SEGMENT and from_at <= key[1] < to_at
+        ]
+        query = "SELECT body FROM watch_log WHERE start_at >= ? AND start_at < ?"
+        return (
+            await self._read(lambda: self._select(WatchSegment, query, from_at, to_at)) + unwritten
         )
 
     async def append_notifications(

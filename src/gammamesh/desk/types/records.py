@@ -37,9 +37,25 @@ RecordKind = Literal[
     "on_scene",
     "attachment",
     "attachment_copy",
+    "escalation",
+    "drill",
 ]
 Disposition = Literal["false", "innocent", "resolved", "threat"]
 """In order of severity. `resolved` is a threat that has been dealt with."""
+
+IncidentCause = Literal[
+    "medical",
+    "norm",
+    "declared_shipment",
+    "radiography",
+    "test",
+    "instrument_fault",
+    "nothing_found",
+    "illicit",
+    "other",
+]
+DoseRate = Annotated[float, Meta(ge=0, le=1e9)]
+FINDING_FIELDS = ("cause", "nuclide", "dose_rate_usv_h", "container")
 
 Role = Literal["viewer", "operator", "admin"]
 """Each role may do all that the earlier ones may."""
@@ -85,6 +101,7 @@ class Record(Struct, frozen=True, kw_only=True, omit_defaults=True):
     `while_quiet` and `peak_strength_cps`, from which `migration.py` derives their `seen`.
     `dispatch` is the id of the patrol's link that a record issues or ends, with its call sign as
     `patrol`, or through which it was made. An `attachment_copy` has a digest as its `subject`.
+    A disposition may have FINDING_FIELDS. An `escalation` or a `drill` `covers` its incident.
     """
 
     id: str
@@ -108,6 +125,10 @@ class Record(Struct, frozen=True, kw_only=True, omit_defaults=True):
     grant: LoginGrant | None = None
     history: RegionIncidentHistory | None = field(default=None, name="sighting")
     origins: dict[str, tuple[int, float]] | None = None
+    cause: IncidentCause | None = None
+    nuclide: Name | None = None
+    dose_rate_usv_h: DoseRate | None = None
+    container: Name | None = None
     dispatch: str | None = None
     patrol: str | None = None
     attachment: Attachment | None = None

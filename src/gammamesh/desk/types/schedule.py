@@ -36,7 +36,7 @@ class Schedule(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
 
         A zone that this machine lacks has no hours.
         """
-        if (zone := _load_zone(self.time_zone)) is None:
+        if (zone := load_zone(self.time_zone)) is None:
             return unix_time
         if self.start == self.end and len(set(self.weekdays)) == DAYS_PER_WEEK:
             return math.inf
@@ -67,7 +67,7 @@ def _find_offset_change(zone: zoneinfo.ZoneInfo, first_s: int, last_s: int) -> i
 
 
 @functools.cache
-def _load_zone(name: str) -> zoneinfo.ZoneInfo | None:
+def load_zone(name: str) -> zoneinfo.ZoneInfo | None:
     """Prefer the tzdata package to the machine's database, whose age differs between desks."""
     if name in PORTABLE_ZONES:
         with (resources.files("tzdata.zoneinfo") / name).open("rb") as file:

@@ -5,7 +5,7 @@ from typing import Literal, NamedTuple
 from msgspec import Struct
 
 from gammamesh.desk.types.limits import KnownSourceLimits
-from gammamesh.desk.types.records import Disposition, Record, Role
+from gammamesh.desk.types.records import Disposition, IncidentCause, Record, Role
 from gammamesh.model.decision import (
     Acceptance,
     Cause,
@@ -154,7 +154,8 @@ class Incident(Struct, frozen=True, kw_only=True):
     `displacement_m` is its longest significant displacement, or 0. `changed_s` is the time of its
     last return, step up or displacement. `last_seen_s` is its last evidence, once it has ended.
     `heading_deg` is clockwise from true north, or from the y axis of a site without a CRS. It is
-    null unless the source is moving on a known course.
+    null unless the source is moving on a known course. `cause` to `container` are from the
+    disposition that stands, or else from the threat that it repeats or resolves.
     """
 
     incident: str
@@ -201,6 +202,10 @@ class Incident(Struct, frozen=True, kw_only=True):
     escalated: bool
     disposition: Disposition | None
     disposition_by: str | None
+    cause: IncidentCause | None = None
+    nuclide: str | None = None
+    dose_rate_usv_h: float | None = None
+    container: str | None = None
     acceptance: str | None
     can_accept: bool
     suggested_max_strength_cps: float

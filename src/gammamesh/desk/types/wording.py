@@ -3,6 +3,7 @@
 import math
 from collections.abc import Sequence
 from decimal import ROUND_HALF_UP, Context
+from typing import Protocol
 
 from gammamesh.model.decision import Cause, Reason, Source
 from gammamesh.model.site import DetectorSpec
@@ -56,11 +57,44 @@ DISPOSITION_LABELS = {
     "threat": "Threat",
     "resolved": "Threat resolved",
 }
+INCIDENT_CAUSE_LABELS = {
+    "medical": "Medical",
+    "norm": "Natural (NORM)",
+    "declared_shipment": "Declared shipment",
+    "radiography": "Radiography",
+    "test": "Test",
+    "instrument_fault": "Instrument fault",
+    "nothing_found": "Nothing found",
+    "illicit": "Illicit",
+    "other": "Other",
+}
 DISPOSITION_HEADLINES = {
     "false": "All clear: false alarm",
     "innocent": "All clear: innocent source",
     "resolved": "All clear: threat resolved",
 }
+
+
+class Finding(Protocol):
+    @property
+    def cause(self) -> str | None: ...
+    @property
+    def nuclide(self) -> str | None: ...
+    @property
+    def dose_rate_usv_h(self) -> float | None: ...
+    @property
+    def container(self) -> str | None: ...
+
+
+def describe_finding(finding: Finding) -> str:
+    """Return an empty text if nothing is stated."""
+    parts = (
+        finding.cause and INCIDENT_CAUSE_LABELS[finding.cause],
+        finding.nuclide,
+        None if finding.dose_rate_usv_h is None else f"{finding.dose_rate_usv_h:.10g} µSv/h",
+        finding.container,
+    )
+    return ", ".join(part for part in parts if part)
 
 
 def name_regions(regions: Sequence[int]) -> str:

@@ -100,8 +100,12 @@ function renderHandovers(records) {
 
 /** The search and the period apply to the lists and to the exports. Days are local ones. */
 function buildSearchPath(collection, parameters = { all: true }) {
-  const { text, from, to } = getDraft("search");
-  const query = new URLSearchParams({ ...parameters, q: text ?? "" });
+  return buildPeriodPath(collection, { ...parameters, q: getDraft("search").text ?? "" });
+}
+
+function buildPeriodPath(collection, parameters) {
+  const { from, to } = getDraft("search");
+  const query = new URLSearchParams(parameters);
   if (from) query.set("from", Date.parse(`${from}T00:00`) / 1000);
   if (to) query.set("to", Date.parse(`${to}T24:00`) / 1000);
   return `api/${collection}?${query}`;
@@ -117,6 +121,18 @@ function renderSearchResults(title, collection, renderItems, parameters = { all:
       items.length >= MAX_ROW_COUNT &&
         p({ class: "muted" }, `These are the newest ${MAX_ROW_COUNT}. Search to find older ones.`),
     ]),
+  );
+}
+
+/** A report is of every incident in the period, whatever the search's words. */
+function renderReportButtons() {
+  const parameters = { time_zone: Intl.DateTimeFormat().resolvedOptions().timeZone };
+  return ["html", "csv"].map((format) =>
+    renderDownloadButton(
+      `Period report (${format.toUpperCase()})`,
+      buildPeriodPath(`report.${format}`, parameters),
+      `report.${format}`,
+    ),
   );
 }
 
@@ -136,6 +152,10 @@ export function renderHistory() {
         label("From", input({ type: "date", name: "from" })),
         label("Through", input({ type: "date", name: "to" })),
       ),
+    ),
+    div(
+      { class: "buttons" },
+      renderReportButtons(),
       div({ class: "push" }),
       renderDownloadButton("Export CSV", buildSearchPath("incidents.csv"), "incidents.csv"),
       renderDownloadButton("Export GeoJSON", buildSearchPath("incidents.geojson"), "incidents.geojson"),

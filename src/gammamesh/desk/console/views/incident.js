@@ -1,7 +1,7 @@
 // One incident in full, in the side panel.
 
 import { html } from "../dom.js";
-import { moveDraftText } from "../drafts.js";
+import { moveDraft, moveDraftText } from "../drafts.js";
 import {
   formatCount,
   formatDateTime,
@@ -24,6 +24,7 @@ import {
 import { renderAttachButton, renderAttachments } from "./attachments.js";
 import { renderCountChart, renderEvidenceChart } from "./charts.js";
 import { renderDispatchControl, renderPatrols } from "./dispatch.js";
+import { describeFinding, renderFindingFields } from "./finding.js";
 import { renderIdList } from "./health.js";
 import {
   describeHandling,
@@ -130,6 +131,7 @@ export function renderIncident(id) {
         renderSection(
           "Response",
           renderRecords(incident),
+          state.isOperator && renderFindingFields(incident),
           renderResponseForm(incident),
         ),
         renderSection("Files", renderAttachments(incident), renderAttachButton(incident)),
@@ -194,6 +196,7 @@ export function renderIncidentFacts(incident, formatStamp, furtherRows = []) {
       "Merged",
       renderIdList(incident.merged_incidents, MAX_LISTED_COUNT, ""),
     ],
+    ["Finding", describeFinding(incident) || null],
     ["Known source", incident.known_source],
     ...furtherRows,
   ]);
@@ -217,7 +220,10 @@ function renderResponseForm(incident) {
       DISPOSITION_BUTTONS[value][0],
     );
   const key = `respond:${incident.incident}`;
-  for (const id of incident.merged_incidents) moveDraftText(`respond:${id}`, key);
+  for (const id of incident.merged_incidents) {
+    moveDraftText(`respond:${id}`, key);
+    moveDraft(`finding:${id}`, `finding:${incident.incident}`);
+  }
   return form(
     { "data-submit": "respond", "data-draft": key },
     input({ type: "hidden", name: "id", value: incident.incident }),

@@ -4,6 +4,7 @@ import { html } from "../dom.js";
 import { formatTime } from "../format.js";
 import { describeRegistration } from "../known-source-draft.js";
 import { state } from "../state.js";
+import { describeFinding } from "./finding.js";
 import {
   DISPOSITION_LABELS,
   getGuardAttributes,
@@ -49,6 +50,7 @@ export function renderRecord(record, formatStamp = formatTime, voidCause = null)
     div(
       strong(record.operator),
       ` ${describeAction(record)}`,
+      describeFinding(record) && ` (${describeFinding(record)})`,
       voidCause && span({ class: "void-cause warning" }, ` (${VOID_LABELS[voidCause]})`),
       renderReplicationMark(record.id),
       state.overview.late_record_ids.includes(record.id) &&
