@@ -71,7 +71,9 @@ def test_ordinary_reads_send_no_radio_requests(desk):
         "sha256": attach_file(desk, b"a").json()["attachment"]["sha256"],
     }
     for path in paths.keys() - {"/api/events", "/api/cap/{key}", "/api/patrol"}:
-        if "get" in paths[path] and not path.endswith(("/readings", "/counts", "/evidence")):
+        if "get" in paths[path] and not path.endswith(
+            ("/readings", "/counts", "/evidence", "/package")
+        ):
             desk.http.get(path.format(region=0, incident_id="0-1", **ids)).raise_for_status()
     assert desk.link.request_count == 0
     for _ in range(3):

@@ -47,7 +47,7 @@ def build_alarm(sequence, first_s, slots=(0, 1, 62), duration_s=30, region=0):
 ALARMS = [build_alarm(1, 3500), build_alarm(2, 3520), build_alarm(3, 3600), build_alarm(4, 3700)]
 
 
-def serve_readings(desk, missing_keys=(), silent_regions=()):
+def serve_readings(desk, missing_keys=(), silent_regions=(), silent_second=-1):
     """Return the list that collects each requested (slot, second)."""
     requested_keys = []
 
@@ -55,7 +55,7 @@ def serve_readings(desk, missing_keys=(), silent_regions=()):
         keys = [(slot, time_s) for slot in slots for time_s in range(first_s, last_s + 1)]
         requested_keys.extend(keys)
         readings = [(*key, compute_count(*key)) for key in keys if key not in missing_keys]
-        if region not in silent_regions:
+        if region not in silent_regions and not first_s <= silent_second <= last_s:
             callback(None if region in desk.link.lost_regions else readings)
 
     desk.link.request_readings = request_readings
@@ -88,7 +88,7 @@ def list_counts(measurements):
 
 
 def test_specutils_returns_every_cited_count_and_no_other(desk, tmp_path):
-    requested_keys = serve_readings(desk, missing_keys={(0, 3400)})
+    requested_keys = serve_readings(desk, missing_keys={(0, 3450)})
     desk.publish(*ALARMS)
     archive = fetch_package(desk)
     foreground, background = read_measurements(archive, tmp_path)
@@ -100,8 +100,8 @@ def test_specutils_returns_every_cited_count_and_no_other(desk, tmp_path):
     assert len(requested_keys) == len(set(requested_keys))
     assert "INCOMPLETE.txt" not in archive.namelist()
     first = next(item for item in background if item.detectorName() == detectors[0].id)
-    total = sum(compute_count(0, time_s) for time_s in range(3350, 3470) if time_s != 3400)
-    assert (first.gammaCountSum(), first.liveTime(), len(background)) == (total, 119, 3)
+    total = sum(compute_count(0, time_s) for time_s in range(3430, 3490) if time_s != 3450)
+    assert (first.gammaCountSum(), first.liveTime(), len(background)) == (total, 59, 3)
     positions = {(item.detectorName(), item.latitude(), item.longitude()) for item in foreground}
     convert = desk.desk.geography.convert_to_degrees
     assert positions == {
@@ -160,10 +160,19 @@ def test_a_silent_region_costs_only_its_own_readings(desk, tmp_path):
     assert expected_text in archive.read("report.html").decode()
 
 
-def test_a_long_incident_keeps_its_first_and_newest_decisions():
+def test_a_long_incident_adds_the_newest_decisions_that_fit():
     first, *others = (build_alarm(i + 1, 100 * i, range(50), 60) for i in range(10))
     selected = select_decisions([first, others[-1]], reversed(others))
-    assert [item.sequence for item in selected] == [1, 10, 9, 8, 7]
+    assert [item.sequence for item in selected] == [9]
+
+
+def test_a_slow_radio_costs_first_the_optional_readings(desk):
+    serve_readings(desk, silent_second=3600)
+    desk.publish(*ALARMS)
+    archive = fetch_package(desk, timeout_s=2)
+    assert [item["sequence"] for item in json.loads(archive.read("decisions.json"))] == [1, 4]
+    assert archive.read("report.html").count(b"Not included") == 2
+    assert "INCOMPLETE.txt" not in archive.namelist()
 
 
 def run_package_command(desk, directory, *arguments):

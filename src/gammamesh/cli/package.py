@@ -45,9 +45,9 @@ def run_command(
         path = f"/api/incidents/{quote(incident)}"
         client.get_json(path)
         typer.echo(f"Fetching the readings over the radio, for up to {timeout_s:g} s.", err=True)
-        content = client.fetch_content(
+        content = client.fetch_file(
             f"{path}/package", timeout_s + BUILD_TIMEOUT_S, {"timeout_s": timeout_s}
-        )
+        ).content
     write_new_file(output_path, content)
     typer.echo(output_path)
     with zipfile.ZipFile(io.BytesIO(content)) as archive:

@@ -16,7 +16,6 @@ from gammamesh.cli.desk_access import (
     write_new_file,
 )
 from gammamesh.desk.types.schedule import find_portable_zone
-from gammamesh.desk.types.wording import describe_incomplete_regions
 
 TIMEOUT_S = 300.0
 
@@ -51,16 +50,16 @@ def run_command(
     period = {"from": start, "to": end, "time_zone": time_zone or find_portable_zone(machine_zone)}
     parameters = {name: value for name, value in period.items() if value is not None}
     with contextlib.closing(connect_desk(data_directory, url, token)) as client:
-        report = client.get_json("/api/report", timeout_s=TIMEOUT_S, **parameters)
-        parameters.setdefault("to", str(report["to_at"]))
-        contents = [
-            client.fetch_content("/api/report.html", TIMEOUT_S, parameters),
-            client.fetch_content("/api/report.csv", TIMEOUT_S, parameters),
-            client.fetch_content("/api/incidents.csv", TIMEOUT_S, parameters | {"all": "true"}),
+        responses = [
+            client.fetch_file("/api/report.html", TIMEOUT_S, parameters),
+            client.fetch_file("/api/report.csv", TIMEOUT_S, parameters),
+            client.fetch_file("/api/incidents.csv", TIMEOUT_S, parameters | {"all": "true"}),
         ]
-    for path, content in zip(paths, contents, strict=True):
-        write_new_file(path, content)
+    for path, response in zip(paths, responses, strict=True):
+        write_new_file(path, response.content)
         typer.echo(path)
-    if report["incomplete_regions"]:
-        typer.echo(describe_incomplete_regions(report["incomplete_regions"]), err=True)
+    if any("X-Incomplete-Regions" in response.headers for response in responses):
+        typer.echo(
+            "The desk has yet to fetch some decisions, so incidents may be missing.", err=True
+        )
         raise typer.Exit(1)

@@ -68,12 +68,12 @@ class DeskClient:
         body, status_code = self._request("POST", path, json=fields)
         return body, status_code == httpx.codes.OK
 
-    def fetch_content(self, path: str, timeout_s: float, parameters: dict[str, Any]) -> bytes:
-        """Return the whole body of a file."""
+    def fetch_file(self, path: str, timeout_s: float, parameters: dict[str, Any]) -> httpx.Response:
+        """Return a successful response, with its whole body."""
         with self._convert_errors():
             response = self._client.get(self.url + path, params=parameters, timeout=timeout_s)
             self._check_status(response)
-            return response.content
+            return response
 
     def _request(self, method: str, path: str, **options: Any) -> tuple[Any, int]:
         with self._convert_errors():

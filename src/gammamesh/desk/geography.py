@@ -6,10 +6,10 @@ from collections.abc import Sequence
 from typing import TYPE_CHECKING
 
 import numpy as np
+from numpy.typing import NDArray
 
 from gammamesh.importers.projection import WGS84, DatumError, build_transformer
 from gammamesh.model.site import DetectorSpec, RegionLayout
-from gammamesh.planning.topology.geometry import measure_rectangle_distances
 from gammamesh.runtime.logs import log_event
 
 if TYPE_CHECKING:
@@ -24,6 +24,8 @@ class Geography:
     def __init__(self, layouts: Sequence[RegionLayout], crs: str | None) -> None:
         self.layouts = layouts
         self.crs = crs
+        self._bounds_m = np.array([layout.bounds_m for layout in layouts]).reshape(-1, 4)
+        self._reaches_m = VISIBLE_REACH * np.array([layout.spacing_m for layout in layouts])
         self.transformer: Transformer | None = None
         if crs is not None:
             try:
@@ -66,21 +68,16 @@ class Geography:
         for longitude, latitude in (second, first), (first, second):
             x_m, y_m = self.transformer.transform(longitude, latitude, direction="INVERSE")
             if math.isfinite(x_m + y_m) and any(
-                _compute_distance_m(layout, x_m, y_m) <= VISIBLE_REACH * layout.spacing_m
-                for layout in self.layouts
+                self._compute_distances_m(x_m, y_m) <= self._reaches_m
             ):
                 return x_m, y_m
         return None
 
     def _find_observing_regions(self, x_m: float, y_m: float, radius_m: float) -> list[int]:
         """Return the regions that can see the circle. Off the site, those about as near as any."""
-        distances_m = [_compute_distance_m(layout, x_m, y_m) for layout in self.layouts]
-        reach_m = min(distances_m) + radius_m
-        return [
-            layout.region
-            for layout, distance_m in zip(self.layouts, distances_m, strict=True)
-            if distance_m <= reach_m + VISIBLE_REACH * layout.spacing_m
-        ]
+        distances_m = self._compute_distances_m(x_m, y_m)
+        is_observing = distances_m <= distances_m.min() + radius_m + self._reaches_m
+        return [self.layouts[index].region for index in np.flatnonzero(is_observing).tolist()]
 
     def _find_nearest_detectors(
         self, region: int, x_m: float, y_m: float, count: int
@@ -89,14 +86,15 @@ class Geography:
 
         That need not be `region`, which may have given the position away in a split.
         """
-        layout = self.layouts[region]
-        if _compute_distance_m(layout, x_m, y_m):
-            layout = min(self.layouts, key=lambda item: _compute_distance_m(item, x_m, y_m))
+        distances_m = self._compute_distances_m(x_m, y_m)
+        layout = self.layouts[int(distances_m.argmin()) if distances_m[region] else region]
         return sorted(
             layout.detectors,
             key=lambda spec: (spec.retired, math.hypot(spec.x_m - x_m, spec.y_m - y_m)),
         )[:count]
 
-
-def _compute_distance_m(layout: RegionLayout, x_m: float, y_m: float) -> float:
-    return float(measure_rectangle_distances(np.array([(x_m, y_m)]), layout.bounds_m)[0])
+    def _compute_distances_m(self, x_m: float, y_m: float) -> NDArray[np.float64]:
+        """Return the distance to each region, which is 0 inside it."""
+        position, bounds_m = np.array([x_m, y_m]), self._bounds_m
+        offsets_m = position - position.clip(bounds_m[:, :2], bounds_m[:, 2:])
+        return np.asarray(np.hypot(offsets_m[:, 0], offsets_m[:, 1]))

@@ -5,7 +5,7 @@ import contextlib
 from typing import Annotated, NamedTuple
 from zoneinfo import ZoneInfo
 
-from fastapi import APIRouter, Depends, Query, Response
+from fastapi import APIRouter, Depends, Response
 
 from gammamesh.desk.api.access import ViewerDesk
 from gammamesh.desk.api.attachments import build_download_headers
@@ -67,8 +67,6 @@ async def list_watch_segments(desk: ViewerDesk, from_at: float = 0) -> Response:
 
 
 @router.get("/watch-log/segments", **describe_route(list[WatchSegment]))
-async def read_watch_segments(
-    desk: ViewerDesk, from_at: Annotated[float, Query(ge=0)], to_at: Annotated[float, Query(ge=0)]
-) -> Response:
+async def read_watch_segments(desk: ViewerDesk, from_at: float = 0, to_at: float = 0) -> Response:
     """Desks only: those recordings."""
     return build_json_response(await desk.watch_log.read_segments(from_at, to_at))

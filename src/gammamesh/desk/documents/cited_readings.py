@@ -16,11 +16,11 @@ from gammamesh.model.reading import NO_READING, Reading
 from gammamesh.model.site import DetectorSpec
 from gammamesh.region.timeline import CURRENT_DATING, Dating
 
-BACKGROUND_S = 120
-BACKGROUND_MARGIN_S = 30
+BACKGROUND_S = 60
+BACKGROUND_MARGIN_S = 10
 """An onset is an estimate, so the background ends this long before it."""
-MAX_READING_COUNT = 15_000
-"""Of the cited readings. It takes a radio of 200 B/s about a minute."""
+MAX_READING_COUNT = 10_000
+"""Of the cited readings. With the background, that takes a radio of 200 B/s over a minute."""
 
 SlotIntervals = Mapping[int, Sequence[Interval]]
 
@@ -38,6 +38,13 @@ class CitedReadings:
     counts: dict[DetectorSpec, dict[int, list[int]]] = field(default_factory=dict)
     backgrounds: dict[DetectorSpec, dict[int, int]] = field(default_factory=dict)
     omissions: list[str] = field(default_factory=list)
+    _detectors: dict[int, DetectorSpec] = field(default_factory=dict)
+
+    def add_detector(self, detector: DetectorSpec) -> DetectorSpec:
+        """Return its key in `counts`. Two regions' layouts may describe it differently."""
+        detector = self._detectors.setdefault(detector.index, detector)
+        self.counts.setdefault(detector, {})
+        return detector
 
     @property
     def reading_count(self) -> int:
@@ -53,7 +60,7 @@ class _RegionReader:
 
     def __init__(self, desk: Desk, region: int) -> None:
         self._desk = desk
-        self._region = region
+        self.region = region
         self._fetched: defaultdict[Dating, defaultdict[int, list[Interval]]] = defaultdict(
             lambda: defaultdict(list)
         )
@@ -64,10 +71,12 @@ class _RegionReader:
         for slot, items in intervals.items():
             for item in subtract_intervals(merge_intervals(items), self._fetched[dating][slot]):
                 slots_by_interval[item].append(slot)
-        for interval, slots in slots_by_interval.items():
-            series = await self._desk.readings.fetch_readings(
-                self._region, slots, *interval, keep_result=True, dating=dating
-            )
+        requests = (
+            self._desk.readings.fetch_readings(self.region, slots, *interval, True, dating)
+            for interval, slots in slots_by_interval.items()
+        )
+        answers = await asyncio.gather(*requests)
+        for (interval, slots), series in zip(slots_by_interval.items(), answers, strict=True):
             if series is None:
                 raise _UnansweredError
             for slot, detector in zip(slots, series, strict=True):
@@ -88,7 +97,7 @@ class _RegionReader:
 
 
 def select_decisions(required: Sequence[Decision], others: Iterable[Decision]) -> list[Decision]:
-    """Return `required`, and then each of `others` that keeps within MAX_READING_COUNT."""
+    """Return each of `others` that keeps the total, with `required`, within MAX_READING_COUNT."""
     selected: list[Decision] = []
     intervals: dict[tuple[int, int], list[Interval]] = {}
     for index, decision in enumerate([*required, *others]):
@@ -97,63 +106,72 @@ def select_decisions(required: Sequence[Decision], others: Iterable[Decision]) -
             key = decision.region, batch.slot
             extended[key] = merge_intervals([*extended.get(key, ()), (batch.first_s, batch.last_s)])
         is_small = sum(map(count_members, extended.values())) <= MAX_READING_COUNT
-        if decision not in selected and (
-            index < len(required) or is_small or extended == intervals
-        ):
-            selected.append(decision)
+        if index < len(required) or is_small or extended == intervals:
+            selected += [decision] * (decision not in required)
             intervals = extended
     return selected
 
 
 async def fetch_cited_readings(
-    desk: Desk, decisions: Sequence[Decision], onset_s: int, timeout_s: float
+    desk: Desk,
+    required: Sequence[Decision],
+    optional: Sequence[Decision],
+    onset_s: int,
+    timeout_s: float,
 ) -> CitedReadings:
-    """Return whatever the regions of `decisions` have sent within `timeout_s`."""
+    """Return whatever the regions have sent within `timeout_s`.
+
+    Each is asked for `required`, the background and then `optional`, whose absence is no omission.
+    """
     last_s = max(0, onset_s - BACKGROUND_MARGIN_S - 1)
     result = CitedReadings((max(0, last_s + 1 - BACKGROUND_S), last_s))
 
     async def fetch_region(region: int) -> None:
-        own_decisions = [item for item in decisions if item.region == region]
+        reader = _RegionReader(desk, region)
+        first, last = ([d for d in items if d.region == region] for items in (required, optional))
+        names = ", ".join(f"{region}/{item.sequence}" for item in first)
+        missing_part = f"readings of decisions {names}" if first else None
         try:
             async with asyncio.timeout(timeout_s):
-                return await _fetch_region_readings(desk, own_decisions, result)
+                await _fetch_decisions(desk, reader, first, result)
+                missing_part = "backgrounds" if first else None
+                await _fetch_backgrounds(desk, reader, first + last, result)
+                missing_part = None
+                return await _fetch_decisions(desk, reader, last, result)
         except TimeoutError:
             cause = f"had not sent them after {timeout_s:g} s"
         except _UnansweredError:
             cause = "or a neighbor did not answer"
-        sequences = sorted(item.sequence for item in own_decisions if item not in result.decisions)
-        names = ", ".join(f"{region}/{sequence}" for sequence in sequences)
-        subject = f"readings of decisions {names}" if names else "backgrounds"
-        result.omissions.append(f"The {subject} are missing: region {region} {cause}.")
+        if missing_part is not None:
+            result.omissions.append(f"The {missing_part} are missing: region {region} {cause}.")
 
-    await asyncio.gather(*map(fetch_region, sorted({item.region for item in decisions})))
+    await asyncio.gather(*map(fetch_region, {item.region for item in (*required, *optional)}))
     result.decisions.sort(key=lambda item: (item.time_s, item.region, item.sequence))
     return result
 
 
-async def _fetch_region_readings(
-    desk: Desk, decisions: Sequence[Decision], result: CitedReadings
+async def _fetch_decisions(
+    desk: Desk, reader: _RegionReader, decisions: Sequence[Decision], result: CitedReadings
 ) -> None:
-    """The first two `decisions` are fetched by themselves, so that a timeout loses them last."""
-    region = decisions[0].region
-    reader, layout = _RegionReader(desk, region), desk.plan.layouts[region]
-
     async def read_decision(sequence: int) -> Decision:
-        (received,) = await desk.mirror.read_decisions([(region, sequence, sequence)])
+        (received,) = await desk.mirror.read_decisions([(reader.region, sequence, sequence)])
         return received.decision
 
-    for index, decision in enumerate(decisions):
-        if index == 2:
-            await _prefetch_readings(reader, decisions[index:])
-        evidence = Evidence(decision, layout, desk.config.detection, [])
+    await _prefetch_readings(reader, decisions)
+    for decision in decisions:
+        evidence = Evidence(decision, desk.plan.layouts[reader.region], desk.config.detection, [])
         evidence = await collect_readings(evidence, 0, reader.read_range, read_decision)
         _add_cited_counts(evidence, result)
+
+
+async def _fetch_backgrounds(
+    desk: Desk, reader: _RegionReader, decisions: Sequence[Decision], result: CitedReadings
+) -> None:
     slots = sorted({batch.slot for item in decisions for batch in item.batches})
-    background_range = ReadingRange(slots, *result.background_s)
-    for slot, time_s, count in await reader.read_range(background_range, CURRENT_DATING):
-        result.backgrounds.setdefault(_find_detector(result, layout.detectors[slot]), {})[
-            time_s
-        ] = count
+    reading_range = ReadingRange(slots, *result.background_s)
+    for slot, time_s, count in await reader.read_range(reading_range, CURRENT_DATING):
+        detector = result.add_detector(desk.plan.layouts[reader.region].detectors[slot])
+        result.backgrounds.setdefault(detector, {})[time_s] = count
 
 
 async def _prefetch_readings(reader: _RegionReader, decisions: Sequence[Decision]) -> None:
@@ -169,17 +187,12 @@ async def _prefetch_readings(reader: _RegionReader, decisions: Sequence[Decision
         await reader.fetch_intervals(items, Dating(correction_s=correction_s))
 
 
-def _find_detector(result: CitedReadings, detector: DetectorSpec) -> DetectorSpec:
-    """Regions can describe one detector differently, such as after a plan revision."""
-    return next((item for item in result.counts if item.index == detector.index), detector)
-
-
 def _add_cited_counts(evidence: Evidence, result: CitedReadings) -> None:
     decision = evidence.decision
     counts = {(slot, time_s): count for slot, time_s, count in evidence.readings}
     for batch in list_uniform_batches(decision):
-        detector = _find_detector(result, evidence.layout.detectors[batch.slot])
-        series = result.counts.setdefault(detector, {})
+        detector = result.add_detector(evidence.layout.detectors[batch.slot])
+        series = result.counts[detector]
         for time_s in range(batch.first_s, batch.last_s + 1):
             if (count := counts.get((batch.slot, time_s))) is not None:
                 passes = series.setdefault(convert_to_site_s(decision, time_s), [])

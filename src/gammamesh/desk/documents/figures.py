@@ -16,6 +16,7 @@ from gammamesh.model.site import DetectorSpec
 
 ALARM_COLOR = "#b3141d"
 PLOTTED_DETECTOR_COUNT = 4
+MAPPED_DETECTOR_COUNT = 16
 SMOOTHING_S = 10
 
 
@@ -33,12 +34,14 @@ def _create_axes(width: float, height: float, **labels: str) -> tuple[Figure, Ax
     return figure, axes
 
 
-def list_plotted_detectors(content: PackageContent) -> list[DetectorSpec]:
-    """Return those with readings that are nearest to the source."""
+def list_plotted_detectors(
+    content: PackageContent, count: int = PLOTTED_DETECTOR_COUNT
+) -> list[DetectorSpec]:
+    """Return the `count` with readings that are nearest to the source."""
     position, counts = (content.incident.x_m, content.incident.y_m), content.readings.counts
     detectors = (item for item in counts if counts[item])
     ordered = sorted(detectors, key=lambda item: math.dist((item.x_m, item.y_m), position))
-    return ordered[:PLOTTED_DETECTOR_COUNT]
+    return ordered[:count]
 
 
 def draw_map(content: PackageContent) -> str:
@@ -46,7 +49,7 @@ def draw_map(content: PackageContent) -> str:
     incident = content.incident
     figure, axes = _create_axes(4.2, 4.0, xlabel="x from the source (m)", ylabel="y (m)")
     plotted = list_plotted_detectors(content)
-    for item in content.readings.counts:
+    for item in list_plotted_detectors(content, MAPPED_DETECTOR_COUNT):
         color = f"C{plotted.index(item)}" if item in plotted else "0.7"
         axes.plot(item.x_m - incident.x_m, item.y_m - incident.y_m, "s", color=color, markersize=4)
     track = np.array([(item.x_m, item.y_m) for item in incident.track]).reshape(-1, 2)

@@ -54,13 +54,11 @@ async def collect_content(
     keys = [(item.region, item.sequence) for item in history if item.source and not item.is_lost]
     ranges = [(region, sequence, sequence) for region, sequence in keys]
     received = dict(zip(keys, await desk.mirror.read_decisions(ranges), strict=True))
-    required_keys = [*keys[:1], (incident.region, incident.sequence)]
-    decisions = select_decisions(
-        [received[key].decision for key in required_keys if key in received],
-        (received[key].decision for key in reversed(keys)),
-    )
+    required_keys = dict.fromkeys([*keys[:1], (incident.region, incident.sequence)])
+    required = [received[key].decision for key in required_keys if key in received]
+    optional = select_decisions(required, (received[key].decision for key in reversed(keys)))
     readings, (files, omissions) = await asyncio.gather(
-        fetch_cited_readings(desk, decisions, incident.first_s, timeout_s),
+        fetch_cited_readings(desk, required, optional, incident.first_s, timeout_s),
         _collect_files(desk, incident, spectrum_cache),
     )
     if any(item.is_lost for item in history):

@@ -94,7 +94,8 @@ async def build_report(
     desk: Desk, facts: Sequence[IncidentFacts], from_at: float, to_at: float, zone: ZoneInfo
 ) -> PeriodReport:
     """`facts` are of the period's incidents, oldest first. Both its ends may be infinite."""
-    created_at = time.time()
+    statuses, created_at = (await desk.statuses.read_snapshot()).statuses, time.time()
+    await desk.watch_log.observe_statuses(statuses, created_at)
     if from_at == -math.inf:
         opening_times = (item.incident.opened_at for item in facts[:1])
         from_at = min(desk.watch_log.first_at, to_at, created_at, *opening_times)
