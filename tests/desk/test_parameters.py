@@ -5,7 +5,9 @@ import io
 from datetime import UTC, datetime, timedelta, timezone
 
 import pytest
+from msgspec.structs import replace
 
+from gammamesh.runtime.clock import SiteClock
 from tests.desk.scripted_desk import build_decision, build_source
 
 DAY_S = 86_400
@@ -50,6 +52,30 @@ def test_search_finds_a_position_as_the_console_shows_it(history_desk):
     incident = history_desk.get_json("/api/incidents/1-1")
     position = f"{incident['latitude']:.5f}, {incident['longitude']:.5f}"
     assert list_exported_ids(history_desk, q=position) == ["1-1"]
+
+
+@pytest.mark.parametrize(
+    ("words", "expected_ids"),
+    [
+        ("9 Sept 2024, 08:05:01 GMT-7", ["0-1"]),
+        ("2024-09-19", ["1-1"]),
+        ("19 September", ["1-1"]),
+        ("8:05", ["0-1", "1-1"]),
+        ("9 Sep 2023", []),
+        ("15:05", []),
+        ("51.9011", ["0-1"]),
+        ("van, 23:59", ["1-1"]),
+    ],
+)
+def test_search_finds_a_local_date_or_time_and_a_rounded_latitude(create_desk, words, expected_ids):
+    desk = create_desk(clock=SiteClock()).start()
+    for region, day in enumerate((9, 19)):
+        time_s = int(datetime(2024, 9, day, 15, 5, tzinfo=UTC).timestamp())
+        source = build_source(f"{region}-1", y_m=120.0 + 500 * region)
+        desk.publish(build_decision(region, 1, source, time_s=time_s))
+    note = desk.desk.log.build_record("note", "1-1", "A", None, text="A van, at 23:59")
+    desk.merge_records([replace(note, created_at=time_s + 600.0)])
+    assert list_exported_ids(desk, q=words, time_zone="America/Los_Angeles") == expected_ids
 
 
 @pytest.mark.parametrize(

@@ -34,6 +34,18 @@ def test_no_banner_line_covers_a_control_on_a_low_screen(screen):
             assert screen.page.evaluate(COVERED_CONTROLS_SCRIPT) == [], (width, height)
 
 
+@pytest.mark.parametrize(("width", "height"), [(911, 580), (667, 340)])
+def test_a_tall_banner_leaves_room_for_the_page_that_is_opened(screen, width, height):
+    screen.publish(build_alarm_source())
+    screen.publish(build_alarm_source("1-2", y_m=600.0), region=1)
+    screen.desk.link.lost_regions.add(3)
+    screen.page.set_viewport_size({"width": width, "height": height})
+    expect(screen.banner.locator(".strip")).to_have_count(2)
+    screen.page.get_by_role("link", name="History").click()
+    expect(screen.page.get_by_label("Search")).to_be_in_viewport(ratio=1)
+    assert screen.page.locator("main").bounding_box()["height"] >= height / 2
+
+
 def test_a_dispatch_to_a_detector_is_recorded_and_leaves_its_item_open(screen):
     slot = screen.desk.plan.layouts[0].list_owned_slots(0)[0]
     screen.set_engine_health(0, detector_faults=((slot, DetectorFault.STUCK),))
@@ -94,6 +106,8 @@ def test_a_viewer_can_search_but_type_into_no_other_form(page, start_clear_desk)
     expect(page.get_by_label("Message for the next shift")).to_be_disabled()
     page.goto(f"{desk.url}/#/history")
     expect(page.get_by_label("Search")).to_be_enabled()
+    page.goto(f"{desk.url}/#/known")
+    expect(page.locator("#panel a")).to_have_text(["Ended ones are in History"])
 
 
 def test_a_threat_on_ones_own_acceptance_is_not_overruled(screen):

@@ -4,7 +4,7 @@ import math
 import re
 from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
-from datetime import datetime
+from datetime import UTC, datetime, tzinfo
 from typing import Annotated, NamedTuple, TypeVar
 from zoneinfo import ZoneInfo
 
@@ -18,6 +18,15 @@ from gammamesh.desk.types.schema import AcceptedBackground, Incident, Inspection
 UNSEARCHED_FIELDS = {"revision", "seen", "covers", "supersedes", "overruled_by", "login", "session"}
 ID_FIELDS = {"id", "subject", "acceptance"}
 DEGREE_FIELDS = {"latitude", "longitude"}
+TIME_FIELDS = {"opened_at", "created_at", "closed_at"}
+MONTHS = ("jan", "feb", "mar", "apr", "may", "jun", "jul", "aug", "sep", "oct", "nov", "dec")
+MOMENT_PATTERN = re.compile(
+    rf"(?P<day>\d\d?) (?P<month>{'|'.join(MONTHS)})[a-z]*(?: (?P<year>\d{{4}}))?"
+    r"|(?P<date>\d{4}-\d\d-\d\d)"
+    r"|(?P<time>\d?\d:\d\d(?::\d\d)?)(?: (?:utc|gmt(?:[+-][\d:]+)?|[a-z]{1,2}[esd]t))?"
+)
+"""A date or a time of day, as ISO 8601 or the console writes it, in lower case."""
+WORD_PATTERN = re.compile(rf"(?:{MOMENT_PATTERN.pattern})(?=,?(?:\s|$))|[^\s,]\S*")
 INCIDENT_ID_PATTERN = re.compile(r"\d+-\d+(\.\d+)*")
 TIME_DESCRIPTION = "Unix time, or an ISO 8601 date or time, in time_zone unless it has an offset."
 MAX_UNIX_TIME = 1e11
@@ -28,11 +37,15 @@ Item = TypeVar("Item", bound=AcceptedBackground | Incident | InspectionItem | Kn
 
 @dataclass(frozen=True)
 class HistoryFilter:
-    """`words` are case-folded. `from_at` is inclusive and `to_at` exclusive."""
+    """`words` are case-folded. `from_at` is inclusive and `to_at` exclusive.
+
+    A word that is a date or a time of day also matches an item's times in `zone`.
+    """
 
     words: Sequence[str] = ()
     from_at: float = -math.inf
     to_at: float = math.inf
+    zone: tzinfo = UTC
 
     def select_items(self, items: Iterable[Item]) -> list[Item]:
         """Return the `items` that began in the period, and in whose texts every word occurs.
@@ -46,7 +59,13 @@ class HistoryFilter:
         ]
 
     def _has_words(self, item: object) -> bool:
-        fields = list(_list_texts(msgspec.to_builtins(item))) if self.words else []
+        if not self.words:
+            return True
+        # Walking an item's fields takes much longer than this, which rules out most items.
+        encoded = msgspec.json.encode(item).decode().casefold()
+        if any(word.isalnum() and word not in encoded for word in self.words):
+            return False
+        fields = list(_list_texts(msgspec.to_builtins(item), self.zone))
         return all(any(_has_word(*field, word) for field in fields) for word in self.words)
 
 
@@ -79,7 +98,8 @@ async def parse_history_filter(
         str, Query(alias="q", max_length=200, description="Words that must all occur, in any case.")
     ] = "",
 ) -> HistoryFilter:
-    return HistoryFilter(text.casefold().split(), period.from_at, period.to_at)
+    words = WORD_PATTERN.finditer(" ".join(text.casefold().split()))
+    return HistoryFilter([match[0] for match in words], *period)
 
 
 Search = Annotated[HistoryFilter, Depends(parse_history_filter)]
@@ -96,6 +116,8 @@ def _get_start_time(item: Item) -> float:
 
 
 def _has_word(field_name: str, text: str, word: str) -> bool:
+    if field_name in TIME_FIELDS:
+        return _is_moment(text, word)
     if field_name in DEGREE_FIELDS:
         return "." in word and text.startswith(word.rstrip(","))
     if field_name in ID_FIELDS or word not in text:
@@ -104,15 +126,30 @@ def _has_word(field_name: str, text: str, word: str) -> bool:
     return not INCIDENT_ID_PATTERN.fullmatch(word) or bool(re.search(pattern, text))
 
 
-def _list_texts(value: object, field_name: str = "") -> Iterator[tuple[str, str]]:
-    """Yield (field name, case-folded text). Degrees are also rounded as the console shows them."""
+def _is_moment(iso_time: str, word: str) -> bool:
+    """Return whether `word` is the date of `iso_time`, or its time to the minute or second."""
+    if (match := MOMENT_PATTERN.fullmatch(word)) is None:
+        return False
+    date, time_of_day = iso_time.split()
+    if match["time"]:
+        return time_of_day.startswith(match["time"].zfill(len(match["time"]) // 3 * 3 + 2))
+    if match["date"]:
+        return date == match["date"]
+    month = MONTHS.index(match["month"]) + 1
+    return date.endswith(f"{match['year'] or ''}-{month:02}-{match['day'].zfill(2)}")
+
+
+def _list_texts(value: object, zone: tzinfo, field_name: str = "") -> Iterator[tuple[str, str]]:
+    """Yield (field name, case-folded text). Degrees come with each rounding."""
     if isinstance(value, dict):
         for name in value.keys() - UNSEARCHED_FIELDS:
-            yield from _list_texts(value[name], name)
+            yield from _list_texts(value[name], zone, name)
     elif isinstance(value, list | tuple):
         for item in value:
-            yield from _list_texts(item, field_name)
+            yield from _list_texts(item, zone, field_name)
     elif isinstance(value, str):
         yield field_name, value.casefold()
     elif isinstance(value, float) and field_name in DEGREE_FIELDS:
-        yield from ((field_name, f"{value:.{digit_count}f}") for digit_count in (5, 7))
+        yield from ((field_name, f"{value:.{digit_count}f}") for digit_count in range(2, 8))
+    elif isinstance(value, float) and field_name in TIME_FIELDS:
+        yield field_name, f"{datetime.fromtimestamp(value, zone):%Y-%m-%d %H:%M:%S}"

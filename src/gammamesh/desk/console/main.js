@@ -111,8 +111,11 @@ function adoptRoute() {
   clearDraftDefaults();
   for (const element of document.querySelectorAll("main, #panel, #page")) element.scrollTop = 0;
   notifyChange();
-  // On a phone the panel is below the map, on which the operator has just tapped the region.
-  if (state.route.view === "region") getElement("panel").scrollIntoView({ block: "nearest" });
+  // On a phone the panel is below the map, and on a low screen both can be below the banner.
+  const { top } = document.querySelector("main").getBoundingClientRect();
+  if (["region", "dispatch"].includes(state.route.view))
+    getElement("panel").scrollIntoView({ block: "nearest" });
+  else if (state.route.view !== "map" && top > innerHeight * 0.75) scrollBy(0, top - innerHeight / 2);
 }
 
 /** `controls` ignore clicks while the action runs, and for a reaction time after it. */

@@ -4,9 +4,9 @@ import { html } from "../dom.js";
 import { formatSize } from "../format.js";
 import { resources, state } from "../state.js";
 import { renderSpectrumChart } from "./charts.js";
-import { renderDownloadButton, renderResource } from "./parts.js";
+import { getGuardAttributes, renderDownloadButton, renderResource } from "./parts.js";
 
-const { div, figcaption, figure, img, input, label, p, span } = html;
+const { button, div, figcaption, figure, img, input, label, p, span } = html;
 
 export function renderAttachments({ records }) {
   return records
@@ -38,15 +38,24 @@ function renderSpectra({ sha256 }) {
   ]);
 }
 
-export function renderAttachButton({ incident }) {
-  const attributes = { type: "file", multiple: true, "data-change": "attach", "data-id": incident };
+export function renderFileButtons({ incident: id }) {
   const limit = formatSize(state.site.max_attachment_size);
-  return (
+  return div(
+    { class: "buttons" },
     state.isOperator &&
-    div(
-      { class: "buttons" },
-      label({ class: "button" }, "Attach a file", input(attributes)),
-      span({ class: "muted" }, `A spectrum or photo, up to ${limit}.`),
-    )
+      label(
+        { class: "button", title: `A spectrum or photo, of up to ${limit}` },
+        "Attach a file",
+        input({ type: "file", multiple: true, "data-change": "attach", "data-id": id }),
+      ),
+    button(
+      {
+        "data-action": "downloadPackage",
+        "data-id": id,
+        title: "A zip file for a reachback team, with an N42 file",
+        ...getGuardAttributes(id),
+      },
+      "Evidence package",
+    ),
   );
 }

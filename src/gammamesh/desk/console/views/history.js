@@ -103,9 +103,10 @@ function buildSearchPath(collection, parameters = { all: true }) {
   return buildPeriodPath(collection, { ...parameters, q: getDraft("search").text ?? "" });
 }
 
-function buildPeriodPath(collection, parameters) {
+function buildPeriodPath(collection, parameters = {}) {
   const { from, to } = getDraft("search");
-  const query = new URLSearchParams(parameters);
+  const { timeZone } = Intl.DateTimeFormat().resolvedOptions();
+  const query = new URLSearchParams({ ...parameters, time_zone: timeZone });
   if (from) query.set("from", Date.parse(`${from}T00:00`) / 1000);
   if (to) query.set("to", Date.parse(`${to}T24:00`) / 1000);
   return `api/${collection}?${query}`;
@@ -126,11 +127,10 @@ function renderSearchResults(title, collection, renderItems, parameters = { all:
 
 /** A report is of every incident in the period, whatever the search's words. */
 function renderReportButtons() {
-  const parameters = { time_zone: Intl.DateTimeFormat().resolvedOptions().timeZone };
   return ["html", "csv"].map((format) =>
     renderDownloadButton(
       `Period report (${format.toUpperCase()})`,
-      buildPeriodPath(`report.${format}`, parameters),
+      buildPeriodPath(`report.${format}`),
       `report.${format}`,
     ),
   );
@@ -146,7 +146,7 @@ export function renderHistory() {
         input({
           type: "search",
           name: "text",
-          placeholder: "Search places, positions, names and notes",
+          placeholder: "Search places, times, names and notes",
           "aria-label": "Search",
         }),
         label("From", input({ type: "date", name: "from" })),

@@ -21,7 +21,7 @@ import {
   resources,
   state,
 } from "../state.js";
-import { renderAttachButton, renderAttachments } from "./attachments.js";
+import { renderFileButtons, renderAttachments } from "./attachments.js";
 import { renderCountChart, renderEvidenceChart } from "./charts.js";
 import { renderDispatchControl, renderPatrols } from "./dispatch.js";
 import { describeFinding, renderFindingFields } from "./finding.js";
@@ -113,19 +113,7 @@ export function renderIncident(id) {
             renderDispatchControl(incident),
             div({ class: "push" }),
             renderRegistrationLink(incident),
-          ),
-          div(
-            { class: "buttons" },
             a({ class: "button", href: `#/report/${incident.incident}` }, "Report"),
-            button(
-              {
-                "data-action": "downloadPackage",
-                "data-id": incident.incident,
-                title: "A zip file for a reachback team, with an N42 file",
-                ...getGuardAttributes(incident.incident),
-              },
-              "Evidence package",
-            ),
           ),
         ),
         renderSection(
@@ -134,7 +122,7 @@ export function renderIncident(id) {
           state.isOperator && renderFindingFields(incident),
           renderResponseForm(incident),
         ),
-        renderSection("Files", renderAttachments(incident), renderAttachButton(incident)),
+        renderSection("Files", renderAttachments(incident), renderFileButtons(incident)),
         renderSection("Evidence", renderCharts(incident)),
         renderSection(
           "Decisions",

@@ -23,7 +23,7 @@ export function renderKnownSources() {
       "Known sources",
       div(
         { class: "buttons heading" },
-        a({ class: "button", href: "#/register" }, "Register a source"),
+        state.isOperator && a({ class: "button", href: "#/register" }, "Register a source"),
         a({ class: "push muted", href: "#/history" }, "Ended ones are in History"),
       ),
       known_sources.map(renderKnownSource),
@@ -63,7 +63,7 @@ function renderKnownSource(known) {
     div(
       { class: "buttons" },
       renderLocateButton({ x_m, y_m }),
-      a({ class: "button", href: `#/edit/${id}` }, "Edit"),
+      state.isOperator && a({ class: "button", href: `#/edit/${id}` }, "Edit"),
       renderOperatorButton(
         {
           "data-action": "revokeKnownSource",
