@@ -137,6 +137,11 @@ groups:
         for: 1h
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.instance }} has no backup of the last two days."}
+      - alert: TakFailing
+        expr: gammamesh_tak_failed > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "Desk {{ $labels.instance }} cannot send markers to the TAK server."}
       - alert: DeskPeerUnreachable
         expr: gammamesh_unreachable_peers > 0
         for: 5m

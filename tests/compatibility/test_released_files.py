@@ -165,6 +165,10 @@ def check_stored_desk(client, responses):
         actual = client.get_json(f"/api/incidents/{incident['incident']}")
         assert select_like(actual, expected) == expected
         assert (actual["state"] == "closed") == (incident["state"] == "closed")
+    report = client.get_json("/api/report")
+    assert sum(item["count"] for item in report["incidents"].values()) >= len(
+        responses["incidents"]
+    )
     if "handovers" in responses:
         assert_starts_with(client.get_json("/api/handovers"), responses["handovers"])
         check_acceptances(client, responses["acceptances"])

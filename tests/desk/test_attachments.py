@@ -73,6 +73,18 @@ def test_a_damaged_file_is_never_served_and_is_copied_again(alarm_pair):
     wait_until(lambda: desk.http.get(PATH).content == CONTENT)
 
 
+def test_a_file_that_both_desks_lost_is_counted_and_can_be_attached_again(alarm_pair):
+    attach_file(alarm_pair[0]).raise_for_status()
+    for desk in alarm_pair:
+        (desk.directory / "attachments" / SHA256).unlink()
+    for desk in alarm_pair:
+        assert desk.http.get(PATH).status_code == 503
+        assert "gammamesh_missing_attachments 1.0" in desk.http.get("/metrics").text
+        assert desk.get_json("/api/health")["problems"] == []
+    attach_file(alarm_pair[0]).raise_for_status()
+    wait_until(lambda: alarm_pair[1].http.get(PATH).content == CONTENT)
+
+
 def test_a_page_is_served_only_as_a_download(desk):
     desk.publish(ALARM)
     content = b'<svg xmlns="http://www.w3.org/2000/svg"><script>alert(1)</script></svg>'

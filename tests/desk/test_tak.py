@@ -92,6 +92,7 @@ def test_a_dead_server_is_named_and_gets_every_incident_when_it_returns(create_d
     server.stop()
     desk.publish(ALARM)
     assert f"TAK server at {server.url}" in wait_until(lambda: list_problems(desk))[0]
+    assert "gammamesh_tak_failed 1.0" in desk.http.get("/metrics").text
     server.start()
     assert TakClient(server).wait_for_event().get("uid") == "gammamesh.test.0-1"
     wait_until(lambda: not list_problems(desk))

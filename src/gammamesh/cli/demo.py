@@ -98,6 +98,11 @@ def run_command(
         exercise = Exercise(cluster, site, scenario, scenario_path, action_path)
         stack.enter_context(cluster.launch())
         typer.echo(f"Console: {cluster.console_url}")
+        report_progress(
+            "After an alarm, try Dispatch in the console, and these commands:\n"
+            f"    gammamesh package INCIDENT --data {directory}\n"
+            f"    gammamesh report --data {directory}"
+        )
         strength_cps = config.detection.target_strength_cps
         for x_m, y_m in choose_positions(layout, cluster.layouts, source_count, seed):
             exercise.plant_source(x_m, y_m, strength_cps, cluster.start_s + SOURCE_DELAY_S)

@@ -37,7 +37,7 @@ class UnansweredError(RequestError):
 
 class StatusError(RequestError):
     def __init__(self, response: httpx.Response) -> None:
-        status_code = response.status_code
+        status_code = self.status_code = response.status_code
         self.may_have_arrived = status_code in GATEWAY_STATUS_CODES
         self.retry_after_s = parse_retry_after(response.headers.get("Retry-After", ""), time.time())
         self.is_pause_requested = (

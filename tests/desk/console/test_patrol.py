@@ -117,6 +117,15 @@ def test_the_page_continues_at_the_other_desk(desk_pair, phone):
     assert second.get_json(INCIDENT)["records"][-1]["operator"] == "Car 7 (patrol)"
 
 
+def test_the_page_leaves_a_desk_that_is_cut_off_from_the_region(desk_pair, phone):
+    first, second = desk_pair
+    dispatch_patrol(phone, first, second)
+    first.link.lost_regions.add(0)
+    second.publish(build_decision(0, 2, build_alarm_source(radius_m=33)))
+    expect(phone.locator("#source")).to_contain_text("within 33 m")
+    expect(phone.locator("#situation")).not_to_contain_text("Not being updated")
+
+
 def test_a_note_outlasts_a_lost_connection_and_is_stored_once(desk, phone):
     dispatch_patrol(phone, desk)
     desk.stop()

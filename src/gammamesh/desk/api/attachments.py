@@ -164,7 +164,8 @@ async def require_content(desk: Desk, sha256: str) -> tuple[Attachment, bytes]:
     if (attachment := desk.attachments.by_digest.get(sha256)) is None:
         raise HTTPException(404, f"There is no attachment {sha256}.")
     if (content := await desk.attachments.read_content(sha256)) is None:
-        message = f"This desk has no intact copy of {attachment.name} yet. Try the other desk."
+        advice = "Try the other desk, or attach it again."
+        message = f"This desk has no intact copy of {attachment.name} yet. {advice}"
         raise HTTPException(503, message, RETRY_HEADERS)
     return attachment, content
 

@@ -166,6 +166,8 @@ def _collect_desk_metrics(desk: Desk, statuses: Sequence[RegionStatusRecord]) ->
         ("escalated_incidents", "Those that are overdue.", sum(i.escalated for i in incidents)),
         ("open_inspections", "Open inspection items.", len(desk.inspections.list_items())),
         ("webhook_pending", "Undelivered notifications.", len(desk.outbox.pending_keys)),
+        ("tak_failed", "1 while TAK gets no markers.", bool(desk.tak and desk.tak.last_error)),
+        ("missing_attachments", "Files not on this disk.", len(desk.attachments.missing_digests)),
         ("unreachable_peers", "Other desks down.", sum(bool(p.last_error) for p in desk.peers)),
         ("storage_failed", "1 while writes fail.", desk.store.write_error is not None),
         ("link_limit_bytes_per_second", "Each link's budget.", desk.config.radio.bytes_per_s),

@@ -11,7 +11,7 @@ from collections.abc import Iterable, Sequence
 
 from gammamesh.desk.change_signal import ChangeSignal
 from gammamesh.desk.incidents.operator_log import OperatorLog
-from gammamesh.desk.outbound import OutboundClient, RequestError
+from gammamesh.desk.outbound import OutboundClient, RequestError, StatusError
 from gammamesh.desk.store.attachment_files import AttachmentFiles, compute_sha256
 from gammamesh.desk.types.records import SYSTEM_OPERATOR, Attachment, Record
 from gammamesh.storage.errors import StorageError
@@ -19,10 +19,15 @@ from gammamesh.storage.errors import StorageError
 TRANSFER_TIMEOUT_S = 300.0
 RETRY_INTERVAL_S = 2.0
 MAX_RETRY_INTERVAL_S = 30.0
+IDLE_TIMEOUT_S = 3600.0
+ABSENT_CODES = (404, 503)
 
 
 class AttachmentReplicator:
-    """`missing_digests` are recorded but not on this disk. `last_error` says why they still are."""
+    """`missing_digests` are recorded but not on this disk.
+
+    `last_error` is why a copy failed. A content that no desk has is no error: nothing can mend it.
+    """
 
     def __init__(
         self,
@@ -89,14 +94,17 @@ class AttachmentReplicator:
                     errors.append(await self._copy_content(sha256))
                 await self._confirm_copies(self._stored_digests)
                 self.last_error = next(filter(None, errors), None)
-                interval_s = RETRY_INTERVAL_S if not self.last_error else 2 * interval_s
-                interval_s = min(interval_s, MAX_RETRY_INTERVAL_S)
-                timeout_s = interval_s if self.missing_digests else 3600.0
-                await self._requested.wait_for_change(revision, timeout_s)
+                await self._requested.wait_for_change(
+                    revision, interval_s if self.missing_digests else IDLE_TIMEOUT_S
+                )
+                is_retry = self.missing_digests and self._requested.revision == revision
+                interval_s = (
+                    min(2 * interval_s, MAX_RETRY_INTERVAL_S) if is_retry else RETRY_INTERVAL_S
+                )
 
     async def _copy_content(self, sha256: str) -> str | None:
-        """Return the cause if no peer supplies it."""
-        cause = "this desk has no peer"
+        """Return the cause of a failure, unless it is that no peer has the content."""
+        cause = None
         for url in self._peer_urls:
             try:
                 content = await self._client.send_request(
@@ -108,7 +116,8 @@ class AttachmentReplicator:
                 await self._confirm_copies([sha256])
                 return None
             except (RequestError, StorageError) as error:
-                cause = str(error)
+                is_absent = isinstance(error, StatusError) and error.status_code in ABSENT_CODES
+                cause = cause if is_absent else str(error)
         return cause
 
     async def _confirm_copies(self, digests: Iterable[str]) -> None:

@@ -42,7 +42,7 @@ class AttachmentFiles:
         await self._run_call(lambda: self._write_file(content))
 
     async def read_content(self, sha256: str) -> bytes | None:
-        """Return None if the file is absent, or no longer has that digest."""
+        """Return None if the file is absent or unreadable, or no longer has that digest."""
         return await self._run_call(lambda: self._read_file(sha256))
 
     def _write_file(self, content: bytes) -> None:
@@ -61,7 +61,7 @@ class AttachmentFiles:
     def _read_file(self, sha256: str) -> bytes | None:
         try:
             content = (self._directory / sha256).read_bytes()
-        except FileNotFoundError:
+        except OSError:
             return None
         return content if compute_sha256(content) == sha256 else None
 

@@ -7,9 +7,23 @@ const UPLOAD_TIMEOUT_MS = 900_000;
 const FIRST_SERVER_ERROR = 500;
 const token = location.hash.slice(1).match(/^[\w-]*/)[0];
 const deskUrls = [new URL(".", location).href];
+let isProbing = false;
 
 export function addPeerUrls(urls) {
   deskUrls.push(...urls.filter((url) => !deskUrls.includes(url)));
+}
+
+const preferDesk = (url) => deskUrls.unshift(...deskUrls.splice(deskUrls.indexOf(url), 1));
+
+/** For while this desk is cut off from the incident's region. No request waits for it. */
+export async function preferCurrentDesk() {
+  if (isProbing) return;
+  isProbing = true;
+  for (const url of deskUrls.slice(1)) {
+    const view = await requestFromDesk(url, "", {}).catch(() => null);
+    if (view?.is_current) preferDesk(url);
+  }
+  isProbing = false;
 }
 
 async function requestFromDesk(deskUrl, path, { body, key }) {
@@ -27,10 +41,10 @@ async function requestFromDesk(deskUrl, path, { body, key }) {
 /** With its `key`, a report is stored once, even if both desks have received it. */
 export async function requestPatrol(path, options = {}) {
   let failure = new RequestError("No desk answers.");
-  for (const url of [...deskUrls]) {
+  for (const [index, url] of [...deskUrls].entries()) {
     try {
       const value = await requestFromDesk(url, path, options);
-      deskUrls.unshift(...deskUrls.splice(deskUrls.indexOf(url), 1));
+      if (index > 0) preferDesk(url);
       return value;
     } catch (error) {
       if (error.status < FIRST_SERVER_ERROR) throw error;

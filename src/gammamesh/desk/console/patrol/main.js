@@ -2,7 +2,7 @@
 
 import { html, updateChildren } from "../dom.js";
 import { formatMeters, formatPosition, formatSize, formatTime } from "../format.js";
-import { addPeerUrls, requestPatrol } from "./connection.js";
+import { addPeerUrls, preferCurrentDesk, requestPatrol } from "./connection.js";
 import { moveToward } from "./geometry.js";
 import { renderSituation } from "./situation.js";
 
@@ -73,6 +73,7 @@ async function loadView() {
   try {
     const view = await requestPatrol("");
     addPeerUrls(view.peer_urls);
+    if (!view.is_current) preferCurrentDesk();
     Object.assign(state, { view, updateTime: Date.now(), failure: null });
   } catch (error) {
     if (error.status || !REFUSAL_STATUSES.includes(state.failure?.status)) state.failure = error;
