@@ -155,6 +155,7 @@ def test_version_2_keeps_its_decisions_and_the_motion_of_its_incidents(desk):
         history["motion"]["step_count"] = 2
         connection.execute("UPDATE sightings SET body = ?", [_encode_row(history)])
         connection.execute("DROP TABLE lost_decisions")
+        connection.execute("DROP TABLE watch_log")
         checksum = compute_checksum(2, "test")
         connection.execute("UPDATE format SET version = 2, checksum = ?", [checksum])
     desk.start()
