@@ -111,6 +111,8 @@ class ScriptedLink:
     def __init__(self, mirror: Mirror) -> None:
         self.lost_sources = []
         self.refusals = []
+        self.answer_query = lambda region, slot, payload: None
+        self.handle_detector_answer = None
         regions = range(len(mirror.sequences))
         self.mirror = mirror
         self.latest = [mirror.get_latest_decision(region) for region in regions]
@@ -166,6 +168,10 @@ class ScriptedLink:
 
     def send_lost_source(self, region, source, now) -> None:
         self.lost_sources.append((region, source))
+
+    def query_detector(self, region, slot, payload, now) -> None:
+        if (answer := self.answer_query(region, slot, payload)) is not None:
+            asyncio.get_running_loop().call_soon(self.handle_detector_answer, region, slot, answer)
 
     def request_resume(self, region, now) -> None:
         self.status_changes.pop(region, None)

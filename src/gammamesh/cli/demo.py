@@ -7,6 +7,7 @@ from contextlib import ExitStack
 from pathlib import Path
 from typing import Annotated, Literal
 
+import numpy as np
 import typer
 
 from gammamesh.importers.config_file import read_config
@@ -33,6 +34,7 @@ from gammamesh.simulator.ground_truth.scenario import Scenario
 from gammamesh.simulator.ground_truth.world import World
 
 DETECTORS_PER_SOURCE = 4000
+DEMO_CPS_PER_USV_H = 400.0
 DEMO_CRS = "+proj=tmerc +lat_0=51.95 +lon_0=4.03 +datum=WGS84 +units=m"
 """Puts the generated site's origin in the port of Rotterdam."""
 
@@ -62,7 +64,13 @@ def run_command(
         source_count = max(detector_count // DETECTORS_PER_SOURCE, 1)
     scenario = Scenario(seed=seed, layout=layout_name, detector_count=detector_count)
     layout = generate_layout(layout_name, detector_count, seed)
-    site, calibration_s = dataclasses.replace(layout.site, crs=DEMO_CRS), scenario.calibration_s
+    site = dataclasses.replace(
+        layout.site,
+        crs=DEMO_CRS,
+        spectrometers=(True,) * len(layout.site.ids),
+        cps_per_usv_h=np.full(len(layout.site.ids), DEMO_CPS_PER_USV_H),
+    )
+    calibration_s = scenario.calibration_s
     inputs = SiteInputs(
         site=site,
         config=config,

@@ -16,7 +16,7 @@ from gammamesh.model.plan import ProcessPlan
 from gammamesh.model.reading import NO_READING
 from gammamesh.model.site import Site
 from gammamesh.planning.deployment.exercise import require_exercise
-from gammamesh.simulator.detectors import CountSource, run_detectors
+from gammamesh.simulator.detectors import CountSource, QueryHandler, run_detectors
 
 HISTORY_FILE_NAME = "history.csv"
 BLOCK_S = 64
@@ -62,20 +62,28 @@ def run_command(
     require_exercise(plan_directory, plan)
     site = inputs.load_site(site_path, crs, columns)
     rows = _list_site_rows(plan, site, site_path)
+    answer_query = None
     if counts_paths:
         log = inputs.load_counts(
             counts_paths, site, columns, interval_s, count_unit, time_zone, date_order
         )
         count_source = _create_file_source(log, log.first_s if first_s is None else first_s, rows)
     else:
-        count_source = _create_scenario_source(scenario_path, site, rows)
+        count_source, answer_query = _create_scenario_source(scenario_path, site, rows)
     with ExitStack() as stack:
         history = None
         if record_history and data_directory is not None:
             data_directory.mkdir(parents=True, exist_ok=True)
             history = stack.enter_context((data_directory / HISTORY_FILE_NAME).open("a"))
         last_end_s = math.inf if end_s is None else end_s
-        run_detectors(plan, count_source, control_directory, end_s=last_end_s, history=history)
+        run_detectors(
+            plan,
+            count_source,
+            control_directory,
+            end_s=last_end_s,
+            history=history,
+            answer_query=answer_query,
+        )
 
 
 def _list_site_rows(plan: ProcessPlan, site: Site, site_path: Path) -> list[int]:
@@ -101,20 +109,25 @@ def _create_file_source(log: CountLog, first_s: int, rows: list[int]) -> CountSo
     return read_second
 
 
-def _create_scenario_source(path: Path | None, site: Site, rows: list[int]) -> CountSource:
+def _create_scenario_source(
+    path: Path | None, site: Site, rows: list[int]
+) -> tuple[CountSource, QueryHandler]:
     # The ground truth loads Numba, which a host that plays a count file does not need.
     from gammamesh.cli.generate import read_scenario
     from gammamesh.simulator.ground_truth.scenario import Scenario
     from gammamesh.simulator.ground_truth.world import World
+    from gammamesh.simulator.spectrometers import SimulatedSpectrometers
 
-    worlds: dict[int, World] = {}
+    @functools.lru_cache(1)
+    def load_version(_: int) -> tuple[Scenario, World]:
+        scenario = read_scenario(path) if path else Scenario()
+        return scenario, World(site, scenario, rows)
+
+    def load_truth() -> tuple[Scenario, World]:
+        return load_version(path.stat().st_mtime_ns if path and path.exists() else 0)
 
     def draw_second(time_s: int) -> list[int]:
-        version = path.stat().st_mtime_ns if path and path.exists() else 0
-        if version not in worlds:
-            worlds.clear()
-            worlds[version] = World(site, read_scenario(path) if path else Scenario(), rows)
-        return list(worlds[version].draw_counts(time_s, 1)[0].tolist())
+        return list(load_truth()[1].draw_counts(time_s, 1)[0].tolist())
 
     draw_second(0)
-    return draw_second
+    return draw_second, SimulatedSpectrometers(site, lambda: load_truth()[0]).answer_query

@@ -1,8 +1,11 @@
 """What a desk and the `demo` launcher exchange: queued actions, and the state that results."""
 
 from pathlib import Path
+from typing import Literal
 
 from msgspec import Struct
+
+SourceKind = Literal["caesium", "shielded_caesium", "patient", "fertilizer", "plutonium"]
 
 
 class PlantedSource(Struct, frozen=True):

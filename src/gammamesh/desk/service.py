@@ -16,6 +16,7 @@ from gammamesh.desk.conditions import build_site_attention
 from gammamesh.desk.credentials import Credentials
 from gammamesh.desk.geocoder import ReverseGeocoder
 from gammamesh.desk.geography import Geography
+from gammamesh.desk.identification.identifier import Identifier
 from gammamesh.desk.incidents.attachments import AttachmentReplicator
 from gammamesh.desk.incidents.corrections import record_lost_histories
 from gammamesh.desk.incidents.inspections import InspectionProjection
@@ -168,6 +169,15 @@ class Desk:
         self.statuses = RegionStatusCache(plan, self.link, self.mirror, clock, wake_link, store)
         self.refill = Refill(self.mirror, self.statuses, self.incidents, self.supervisor)
         self.readings = ReadingCache(plan.layouts, self.link, clock, wake_link)
+        self.identifier = Identifier(
+            plan,
+            config.detection.reference_distance_m,
+            self.incidents,
+            self.log,
+            self.link,
+            clock,
+            wake_link,
+        )
         self.rejections = RejectionTotals()
         self.coverage = CoverageCache(plan.layouts, config.detection)
         credentials = options.credentials
@@ -227,6 +237,7 @@ class Desk:
             tasks.create_task(self._watch_store())
             tasks.create_task(self._store_evidence_times())
             tasks.create_task(self.attachments.run())
+            tasks.create_task(self.identifier.run())
             if self.tak is not None:
                 tasks.create_task(self.tak.run())
             for peer in self.peers:

@@ -75,7 +75,10 @@ COLUMN_NAMES = {
     "mast": ("mast", "mast_id"),
     "place": ("place",),
     "yard": ("yard", "is_yard", "in_yard", "container_yard", "yard_y_n", "yard_yes_no"),
+    "spectrometer": ("spectrometer", "is_spectrometer", "spectrometer_y_n", "spectrometer_yes_no"),
+    "cps_per_usv_h": ("cps_per_usv_h", "cps_per_µsv_h", "cps_usv_h", "cps_µsv_h"),
 }
+FLAG_MEANINGS = {"yard": "the detectors in container yards", "spectrometer": "those with spectra"}
 QUALIFIER_PATTERNS = {
     **dict.fromkeys(
         ("x", "y", "x_m", "y_m"), re.compile(r"(?:length|xy|x|y|coord\w*)?(?:units?|uom)")
@@ -94,8 +97,9 @@ VALUE_RANGES = {
     "longitude": (-180.0, 180.0),
     "height_m": (0.0, 1000.0),
     "efficiency": (0.001, 1000.0),
+    "cps_per_usv_h": (0.0, 1e6),
 }
-DEFAULT_VALUES = {"height_m": DEFAULT_HEIGHT_M, "efficiency": 1.0}
+DEFAULT_VALUES = {"height_m": DEFAULT_HEIGHT_M, "efficiency": 1.0, "cps_per_usv_h": 0.0}
 NULL_MARKERS = (*MISSING_MARKERS, "<null>", "(null)", "<na>", "--")
 BOOLEAN_BY_TEXT = {
     **dict.fromkeys(("yes", "y", "true", "t", "on", "x", "\N{CHECK MARK}"), True),
@@ -122,7 +126,7 @@ POINT_PATTERN = re.compile(
 
 @dataclass
 class SiteColumns:
-    """`numbers` and `texts` are keyed by field. `axes` are the fields of the position.
+    """`numbers`, `texts` and `flags` are keyed by field. `axes` are the fields of the position.
 
     `nonmetric_axes` are the headers of `x` and `y` that state another length unit than meters.
     """
@@ -130,7 +134,7 @@ class SiteColumns:
     axes: tuple[str, str]
     numbers: dict[str, list[float]]
     texts: dict[str, list[str]]
-    yards: list[bool] = field(default_factory=list)
+    flags: dict[str, tuple[bool, ...]] = field(default_factory=dict)
     id_lines: dict[str, int] = field(default_factory=dict)
     srids: set[str] = field(default_factory=set)
     notes: list[str] = field(default_factory=list)
@@ -158,7 +162,7 @@ def read_columns(table: Table, names: ColumnNames, mapping: Mapping[str, str]) -
     optional = [name for name in present if name in DEFAULT_VALUES]
     texts = [name for name in present if name in ("mast", "place")]
     columns = table.find_columns(
-        {name: names[name] for name in ("id", *position, *optional, *texts, "yard")}
+        {name: names[name] for name in ("id", *position, *optional, *texts, *FLAG_MEANINGS)}
     )
     unit_factors = {normalize_name(name): factor for name, factor in UNIT_FACTORS.items()}
     factors = {
@@ -171,7 +175,7 @@ def read_columns(table: Table, names: ColumnNames, mapping: Mapping[str, str]) -
         headers = (table.header[columns[axis]] for axis in axes)
         result.nonmetric_axes = [text for text in headers if _read_header_factor("x_m", text) != 1]
     parser, has_unit_row = NumberParser(table), False
-    yard_cells: dict[int, str] = {}
+    flag_cells: dict[str, dict[int, str]] = {name: {} for name in FLAG_MEANINGS if name in columns}
     alternative_ids: dict[int, list[str]] = {
         column: [] for column in _list_id_columns(table, names) if column != columns["id"]
     }
@@ -206,8 +210,8 @@ def read_columns(table: Table, names: ColumnNames, mapping: Mapping[str, str]) -
             _check_qualifier(table, line, name, cells[name], column, row[column], result)
         for name, column_texts in result.texts.items():
             column_texts.append(_parse_text(table, line, name, cells[name]))
-        if "yard" in cells:
-            yard_cells[line] = cells["yard"]
+        for name, column_cells in flag_cells.items():
+            column_cells[line] = cells[name]
     result.notes += [
         f"Column {table.header[columns[name]]!r} is multiplied by {factor:g} for its unit"
         for name, factor in factors.items()
@@ -219,13 +223,15 @@ def read_columns(table: Table, names: ColumnNames, mapping: Mapping[str, str]) -
         _check_alternative_ids(table, columns["id"], result.id_lines, column, ids)
     if position in (("x_m", "y_m"), ("x", "y")):
         parser.check_unambiguous()
-    if "yard" not in mapping and _has_mostly_names(yard_cells.values()):
-        result.notes.append(
-            f"Column {table.header[columns['yard']]!r} holds names, so it is ignored; "
-            "a yard column of yes or no marks the detectors in container yards"
-        )
-    else:
-        result.yards = [_parse_boolean(table, n, "yard", cell) for n, cell in yard_cells.items()]
+    for name, column_cells in flag_cells.items():
+        if name not in mapping and _has_mostly_names(column_cells.values()):
+            result.notes.append(
+                f"Column {table.header[columns[name]]!r} holds names, so it is ignored; "
+                f"a {name} column of yes or no marks {FLAG_MEANINGS[name]}"
+            )
+        else:
+            flags = (_parse_boolean(table, n, name, cell) for n, cell in column_cells.items())
+            result.flags[name] = tuple(flags)
     return result
 
 
@@ -294,7 +300,7 @@ def _read_header_factor(name: str, header: str, default: float = 1.0) -> float:
 
     That is the first unit in brackets, or else the last. One after a number does not count.
     """
-    factors = dict(CELL_UNITS[name])
+    factors = dict(CELL_UNITS.get(name, ()))
     text = QUANTITY_PATTERN.sub(" ", CASE_BOUNDARY_PATTERN.sub(" ", header).casefold())
     parts = [BRACKETED_ALIASES.get(part[1:], part) for part in BRACKETS_PATTERN.findall(text)]
     bracketed = WORD_PATTERN.findall(" ".join(parts))

@@ -96,7 +96,9 @@ def read_site(
         efficiency=numbers.get("efficiency"),
         masts=tuple(map(parse_mast, texts.get("mast", ()))) or None,
         places=texts.get("place"),
-        yards=tuple(parsed.yards) or None,
+        yards=parsed.flags.get("yard"),
+        spectrometers=parsed.flags.get("spectrometer"),
+        cps_per_usv_h=numbers.get("cps_per_usv_h"),
         has_heights="height_m" in numbers,
         stated_masts=texts.get("mast"),
     )
@@ -129,13 +131,15 @@ def write_site(path: Path, site: Site) -> None:
         "y_m": site.y_m.tolist(),
         "height_m": site.height_m.tolist(),
     }
-    if site.efficiency is not None:
-        columns["efficiency"] = site.efficiency.tolist()
+    for name, values in (("efficiency", site.efficiency), ("cps_per_usv_h", site.cps_per_usv_h)):
+        if values is not None:
+            columns[name] = values.tolist()
     for name, texts in (("mast", site.masts), ("place", site.places)):
         if texts is not None:
             columns[name] = [escape_formula(text) for text in texts]
-    if site.yards is not None:
-        columns["yard"] = ["yes" if is_yard else "no" for is_yard in site.yards]
+    for name, flags in (("yard", site.yards), ("spectrometer", site.spectrometers)):
+        if flags is not None:
+            columns[name] = ["yes" if flag else "no" for flag in flags]
     with path.open("w", encoding="utf-8", newline="") as file:
         writer = csv.writer(file, lineterminator="\n")
         writer.writerow(columns)

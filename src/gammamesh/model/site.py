@@ -14,7 +14,7 @@ Bounds = tuple[float, float, float, float]
 class Site:
     """Detectors in site file order. `crs` is the PROJ definition of (x_m, y_m), if known.
 
-    `efficiency`, `masts`, `places` and `yards` are None if the site file lacks those columns.
+    An optional column is None if the site file lacks it.
     If it lacks a height column, `has_heights` is False and `height_m` holds the default.
     `stated_masts` keeps the markers of a missing value, such as NULL, which are empty in `masts`.
     """
@@ -30,6 +30,8 @@ class Site:
     yards: tuple[bool, ...] | None = None
     has_heights: bool = True
     stated_masts: tuple[str, ...] | None = None
+    spectrometers: tuple[bool, ...] | None = None
+    cps_per_usv_h: NDArray[np.float64] | None = None
 
     def build_spec(self, row: int, index: int, region: int) -> "DetectorSpec":
         """Return the detector in site file row `row`."""
@@ -44,6 +46,8 @@ class Site:
             mast="" if self.masts is None else self.masts[row],
             place="" if self.places is None else self.places[row],
             is_yard=self.yards is not None and self.yards[row],
+            is_spectrometer=self.spectrometers is not None and self.spectrometers[row],
+            cps_per_usv_h=0.0 if self.cps_per_usv_h is None else float(self.cps_per_usv_h[row]),
         )
 
 
@@ -56,6 +60,7 @@ class DetectorSpec(Struct, frozen=True, array_like=True, gc=False):
     Detectors with the same non-empty `mast` can fail together. `place` is text for responders.
     `is_yard` is whether it stands in a container yard. `is_simulated` marks a retired slot whose
     counts were an exercise's, so that they say nothing about its successor's.
+    `cps_per_usv_h` is a spectrometer's sensitivity to Cs-137, or 0 if the site file gives none.
     """
 
     index: int
@@ -70,6 +75,8 @@ class DetectorSpec(Struct, frozen=True, array_like=True, gc=False):
     place: str = ""
     is_yard: bool = False
     is_simulated: bool = False
+    is_spectrometer: bool = False
+    cps_per_usv_h: float = 0.0
 
 
 class RegionLayout(Struct, frozen=True):

@@ -36,7 +36,7 @@ class RealDetector:
         self._is_paced = is_paced
         self._is_format_known = is_format_known
         self._converter = StreamConverter()
-        self.spectra = SpectrumHistory()
+        self._spectra = SpectrumHistory()
         self._counted_at = runner.clock.get_now()
         self.abandoned_count = 0
         self.station = DetectorStation(
@@ -44,6 +44,7 @@ class RealDetector:
             runner.create_radio(detector.address, detector.link_keys),
             runner.create_clock_reader(detector.address),
             runner.clock.get_now(),
+            answer_query=self._spectra.answer_query,
         )
         runner.add_station(self.station)
 
@@ -96,7 +97,7 @@ class RealDetector:
             self.station.record_count(int(count), now, now - ended_at)
             if isinstance(count, BinnedCount) and recorder.last_s > previous_s:
                 time_s = recorder.last_s - recorder.clock.time_correction_s
-                self.spectra.record_second(time_s, count.bins)
+                self._spectra.record_second(time_s, count.bins)
         self._runner.wake(self.station)
 
     async def report_changes(self) -> None:

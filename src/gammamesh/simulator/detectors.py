@@ -3,6 +3,7 @@
 import asyncio
 import math
 from collections.abc import Callable, Sequence
+from functools import partial
 from pathlib import Path
 from typing import TextIO
 
@@ -16,6 +17,9 @@ from gammamesh.simulator.runner import SimulatedRunner, join_cluster
 
 CountSource = Callable[[int], Sequence[int]]
 """Returns one second's counts, in the order of the plan's detectors."""
+
+QueryHandler = Callable[[str, bytes], bytes | None]
+"""Returns the answer of the detector with an id to a desk's query."""
 
 DRAIN_POLL_INTERVAL_S = 0.5
 
@@ -49,11 +53,18 @@ class DetectorHost:
     """Gives each powered detector its count just after every second of site time."""
 
     def __init__(
-        self, plan: ProcessPlan, runner: UdpRunner, history: TextIO | None, *, is_first_start: bool
+        self,
+        plan: ProcessPlan,
+        runner: UdpRunner,
+        history: TextIO | None,
+        *,
+        is_first_start: bool,
+        answer_query: QueryHandler | None = None,
     ) -> None:
         self._plan = plan
         self._runner = runner
         self._history = history
+        self._answer_query = answer_query
         self._stations: list[DetectorStation | None] = [
             self._start_station(detector, is_first_start) for detector in plan.detectors
         ]
@@ -107,6 +118,7 @@ class DetectorHost:
             runner.clock.get_now(),
             observer=observer,
             is_first_start=is_first_start,
+            answer_query=self._answer_query and partial(self._answer_query, plan.id),
         )
         if observer is not None:
             observer.beacon_clock = station.recorder.clock
@@ -121,6 +133,7 @@ def run_detectors(
     *,
     end_s: float = math.inf,
     history: TextIO | None = None,
+    answer_query: QueryHandler | None = None,
 ) -> None:
     """Play `count_source` from the current site time until `end_s`, then keep relaying."""
     control = None if control_directory is None else ControlDirectory(control_directory)
@@ -128,7 +141,9 @@ def run_detectors(
     runner = UdpRunner(plan) if control_directory is None else join_cluster(control_directory, plan)
     clock = runner.clock
     first_s = math.floor(clock.site_origin_s if is_first_start else clock.read_site_time())
-    host = DetectorHost(plan, runner, history, is_first_start=is_first_start)
+    host = DetectorHost(
+        plan, runner, history, is_first_start=is_first_start, answer_query=answer_query
+    )
 
     async def play() -> None:
         await host.play_counts(count_source, first_s, end_s)

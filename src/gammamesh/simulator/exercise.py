@@ -9,13 +9,19 @@ import msgspec
 import numpy as np
 import typer
 
-from gammamesh.desk.exercise import ExerciseState, PlantedSource, get_state_path
+from gammamesh.desk.exercise import ExerciseState, PlantedSource, SourceKind, get_state_path
 from gammamesh.model.site import RegionLayout, Site
 from gammamesh.runtime.files import write_json
 from gammamesh.simulator.cluster import Cluster, DecisionRecord
 from gammamesh.simulator.ground_truth.events import draw_position, get_site_bounds
 from gammamesh.simulator.ground_truth.layouts import Layout
-from gammamesh.simulator.ground_truth.scenario import Scenario, Shower, SourceTruth
+from gammamesh.simulator.ground_truth.scenario import (
+    Nuclide,
+    Scenario,
+    ShieldName,
+    Shower,
+    SourceTruth,
+)
 from gammamesh.simulator.ground_truth.weather import ShowerFootprint
 
 SOURCE_DELAY_S = 15
@@ -28,6 +34,13 @@ MAX_DETECTOR_DISTANCE_M = 18.0
 MIN_SOURCE_SEPARATION_M = 500.0
 INTERIOR_MARGIN_FRACTION = 0.15
 PLACEMENT_ATTEMPT_COUNT = 200
+SOURCE_KINDS: dict[SourceKind, tuple[Nuclide, ShieldName]] = {
+    "caesium": ("Cs-137", "none"),
+    "shielded_caesium": ("Cs-137", "steel"),
+    "patient": ("Tc-99m", "patient"),
+    "fertilizer": ("K-40", "cargo"),
+    "plutonium": ("Pu-239", "none"),
+}
 
 
 def choose_positions(
@@ -87,8 +100,23 @@ class Exercise:
         action_path.write_bytes(b"")
         write_json(scenario_path, scenario)
 
-    def plant_source(self, x_m: float, y_m: float, strength_cps: float, start_s: int) -> None:
-        source = SourceTruth(x_m=x_m, y_m=y_m, strength_cps=strength_cps, start_s=start_s)
+    def plant_source(
+        self,
+        x_m: float,
+        y_m: float,
+        strength_cps: float,
+        start_s: int,
+        kind: SourceKind = "caesium",
+    ) -> None:
+        nuclide, shield = SOURCE_KINDS[kind]
+        source = SourceTruth(
+            x_m=x_m,
+            y_m=y_m,
+            strength_cps=strength_cps,
+            start_s=start_s,
+            nuclide=nuclide,
+            shield=shield,
+        )
         self._update_scenario(sources=(*self._scenario.sources, source))
         elapsed_s = start_s - self._cluster.start_s
         text = f"Planted a {_describe_truth(source)}, {elapsed_s} s after the start."
@@ -178,7 +206,8 @@ class Exercise:
         start_s = math.ceil(time_s) + ACTION_DELAY_S
         match action["action"]:
             case "plant_source":
-                self.plant_source(action["x_m"], action["y_m"], action["strength_cps"], start_s)
+                x_m, y_m, kind = action["x_m"], action["y_m"], action.get("kind", "caesium")
+                self.plant_source(x_m, y_m, action["strength_cps"], start_s, kind)
             case "remove_source":
                 self._remove_source(action, start_s)
             case "start_shower":

@@ -9,13 +9,13 @@ from collections import defaultdict
 from functools import lru_cache
 from typing import NamedTuple
 
-import msgspec
 import numpy as np
 from scipy.special import bdtrc, chdtrc, softmax
 
 from gammamesh.model.errors import InputError
 from gammamesh.spectra.fitting import Observation, fit_hypotheses
-from gammamesh.spectra.nuclides import Source, SourceClass
+from gammamesh.spectra.nuclides import Source
+from gammamesh.spectra.result import CONCERN_RANKS, Candidate, Identification, SourceClass
 from gammamesh.spectra.screening import Screening
 from gammamesh.spectra.spectrum import BIN_COUNT, FloatArray, Spectrum, compute_bin_edges
 from gammamesh.spectra.templates import COMPONENT_COUNT, Templates, build_templates
@@ -45,7 +45,6 @@ MIN_HARMLESS_ENERGY_KEV, MIN_HIGH_ENERGY_SHARE = 100.0, 0.1
 MIN_HARMLESS_RANGE_KEV = 1300.0
 NEUTRON_P_VALUE = 1e-3
 MAX_NUCLIDE_COUNT, MIN_NUCLIDE_PROBABILITY = 3, 0.05
-CONCERN_RANKS = {source_class: rank for rank, source_class in enumerate(SourceClass)}
 
 REASONS = {
     "identified": "The spectrum fits this class, and no other.",
@@ -58,30 +57,6 @@ REASONS = {
     "short_range": "It looks harmless, but the spectrum ends below 1,300 keV.",
     "neutrons": "The gamma rays look harmless, but the neutron count is raised.",
 }
-
-
-class Candidate(msgspec.Struct, frozen=True, rename={"source_class": "class"}):
-    """`probability` is that the spectrum holds this nuclide, alone or beside another."""
-
-    name: str
-    source_class: SourceClass
-    probability: float
-
-
-class Identification(msgspec.Struct, frozen=True, rename={"source_class": "class"}):
-    """`reason` is a key of `REASONS`. The last three lists have an element for each bin."""
-
-    source_class: SourceClass
-    reason: str
-    message: str
-    nuclides: list[Candidate]
-    probabilities: dict[SourceClass, float]
-    fit_p_value: float
-    excess_count: float
-    edges_kev: list[float]
-    counts: list[float]
-    background_counts: list[float]
-    fitted_counts: list[float]
 
 
 class Posterior(NamedTuple):

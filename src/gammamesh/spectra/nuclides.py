@@ -4,28 +4,13 @@ Lines are `keV:photons per 100 decays`, rounded from the UKAEA decay library of 
 within 2.5% merged. A weak line is listed if a shield can make it the strongest.
 """
 
-from enum import StrEnum
 from typing import NamedTuple
 
 import numpy as np
 
 from gammamesh.spectra.physics import ENERGIES_KEV, LOG_STEP, compute_line_flux
+from gammamesh.spectra.result import SourceClass
 from gammamesh.spectra.spectrum import FloatArray
-
-
-class SourceClass(StrEnum):
-    """In rising order of concern. A mixture has the class of its most concerning part."""
-
-    NORM = "norm"
-    MEDICAL = "medical"
-    UNKNOWN = "unknown"
-    INDUSTRIAL = "industrial"
-    SPECIAL = "special"
-
-    @property
-    def is_harmless(self) -> bool:
-        return self in (SourceClass.NORM, SourceClass.MEDICAL)
-
 
 LINES = {
     "Tc-99m": "141:89",

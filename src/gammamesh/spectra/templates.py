@@ -12,9 +12,10 @@ import numpy as np
 from numpy.typing import NDArray
 
 from gammamesh.spectra import physics
-from gammamesh.spectra.nuclides import CLASS_PRIORS, SOURCES, Source, SourceClass
+from gammamesh.spectra.nuclides import CLASS_PRIORS, SOURCES, Source
 from gammamesh.spectra.physics import ENERGIES_KEV, GRID_SIZE, compute_layers
 from gammamesh.spectra.response import compute_binning, compute_deposits
+from gammamesh.spectra.result import SourceClass
 from gammamesh.spectra.spectrum import MIN_ENERGY_KEV, FloatArray
 
 IndexArray = NDArray[np.intp]

@@ -11,7 +11,7 @@ from gammamesh.desk.api.support import (
     describe_route,
     read_body,
 )
-from gammamesh.desk.exercise import ExerciseState, get_state_path
+from gammamesh.desk.exercise import ExerciseState, SourceKind, get_state_path
 from gammamesh.desk.types.limits import Coordinate
 
 router = APIRouter(tags=["console"])
@@ -21,6 +21,7 @@ class PlantSource(msgspec.Struct, tag_field="action", tag="plant_source"):
     x_m: Coordinate
     y_m: Coordinate
     strength_cps: Annotated[float, msgspec.Meta(gt=0, le=100_000)]
+    kind: SourceKind = "caesium"
 
 
 class RemoveSource(msgspec.Struct, tag_field="action", tag="remove_source"):

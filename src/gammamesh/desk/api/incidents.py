@@ -24,6 +24,7 @@ from gammamesh.desk.notifications.cap import CAP_MEDIA_TYPE, build_atom_feed
 from gammamesh.desk.service import Desk
 from gammamesh.desk.types.estimates import Estimate
 from gammamesh.desk.types.history_index import select_best_history
+from gammamesh.desk.types.identification import IncidentIdentification
 from gammamesh.desk.types.schema import DetectorReadings, HistoryEntry, Incident
 from gammamesh.desk.types.wording import describe_incomplete_regions
 from gammamesh.model.reading import NO_READING
@@ -108,6 +109,15 @@ async def export_csv(
 async def get_incident(desk: ViewerDesk, incident_id: str) -> Response:
     """One incident. The id of a merged incident returns the survivor."""
     return build_json_response(require_entry(desk, incident_id).incident)
+
+
+@router.get("/incidents/{incident_id}/identification", **describe_route(IncidentIdentification))
+async def get_incident_identification(desk: ViewerDesk, incident_id: str) -> Response:
+    """The isotope class of an incident, with the spectra that it rests on."""
+    incident = require_entry(desk, incident_id).incident
+    if (identification := desk.identifier.find_identification(incident)) is None:
+        raise HTTPException(404, f"No spectrometer has been asked about incident {incident_id}.")
+    return build_json_response(identification)
 
 
 @router.get("/incidents/{incident_id}/history", **describe_route(list[HistoryEntry]))

@@ -316,6 +316,9 @@ export const actions = {
   selectStrength({ strength }) {
     state.exerciseStrengthCps = Number(strength);
   },
+  selectKind({ kind }) {
+    state.exerciseKind = kind;
+  },
   stopShower: () => postExercise({ action: "stop_shower" }),
   killNode: ({ name }) => postExercise({ action: "kill_node", name }),
   async clickMap({ x_m, y_m, region }) {
@@ -325,7 +328,7 @@ export const actions = {
     notifyChange();
     if (tool === "plant_source") {
       const strength_cps = state.exerciseStrengthCps ?? state.site.target_strength_cps;
-      await postExercise({ action: tool, x_m, y_m, strength_cps });
+      await postExercise({ action: tool, x_m, y_m, strength_cps, kind: state.exerciseKind });
     } else if (tool === "remove_source" || tool === "start_shower") {
       await postExercise({ action: tool, x_m, y_m });
     } else if (draftKey && tool === null) {

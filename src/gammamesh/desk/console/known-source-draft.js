@@ -6,6 +6,12 @@ import { formatCount, formatDateTime, formatDateTimeInput, formatMeters } from "
 import { getUnixTime, state } from "./state.js";
 
 export const WEEKDAYS = ["Mon", "Tue", "Wed", "Thu", "Fri", "Sat", "Sun"];
+export const CLASS_LABELS = {
+  medical: "Medical",
+  norm: "NORM",
+  industrial: "Industrial",
+  special: "Special nuclear material",
+};
 const DEFAULT_RADIUS_M = 50;
 const DEFAULT_DURATION_S = 8 * 3600;
 const POSITION_FIELDS = ["x_m", "y_m", "polygon_m", "route_m"];
@@ -37,6 +43,7 @@ export function convertLimitsToDraft(limits) {
     expiry: formatDateTimeInput(limits.expires_at ?? getUnixTime() + DEFAULT_DURATION_S),
     expires_at: limits.expires_at,
     is_recurring: limits.is_recurring,
+    required_class: limits.required_class ?? "",
     has_schedule: Boolean(schedule),
     start: schedule?.start ?? "06:00",
     end: schedule?.end ?? "18:00",
@@ -94,6 +101,7 @@ export function convertDraftToLimits(draft) {
     source_count: Number(draft.source_count),
     expires_at: parseExpiry(draft),
     is_recurring: Boolean(draft.is_recurring),
+    required_class: draft.required_class || null,
     schedule: draft.has_schedule ? { weekdays, start, end, time_zone } : null,
   };
 }
@@ -132,6 +140,7 @@ export function describeLimits(limits) {
   const parts = [
     `${formatCount(source_count, "source")} of up to ${max_strength_cps} cps`,
     areas[getShape(limits)],
+    limits.required_class && `class: ${CLASS_LABELS[limits.required_class]}`,
     limits.is_recurring && "recurring",
     schedule &&
       `${schedule.weekdays.map((day) => WEEKDAYS[day]).join(" ")} from ${schedule.start} to ${schedule.end} (${schedule.time_zone})`,

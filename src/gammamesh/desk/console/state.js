@@ -63,6 +63,7 @@ export const state = {
   route: { view: "map", id: undefined },
   tool: null,
   exerciseStrengthCps: null,
+  exerciseKind: "caesium",
   hiddenLayers: new Set(),
 };
 

@@ -22,6 +22,7 @@ from gammamesh.desk.incidents.source_count import list_count_violations, split_s
 from gammamesh.desk.types.estimates import MOTION_TIMEOUT_S, Estimate
 from gammamesh.desk.types.histories import RegionIncidentHistory
 from gammamesh.desk.types.history_index import HistoryIndex
+from gammamesh.desk.types.identification import CLASS_LABELS
 from gammamesh.desk.types.limits import KnownSourceLimits
 from gammamesh.desk.types.records import (
     Record,
@@ -32,6 +33,7 @@ from gammamesh.desk.types.records import (
 from gammamesh.desk.types.revisions import Change
 from gammamesh.desk.types.schema import Conflict, KnownSource, VoidCause
 from gammamesh.runtime.clock import SiteClock
+from gammamesh.spectra.result import SourceClass
 
 
 class Match(NamedTuple):
@@ -179,6 +181,7 @@ class KnownSourceRegistry:
                     *_test_estimates(registration, estimates),
                     *list_count_violations(registration, histories, index),
                     *self._test_threats(registration, histories, index),
+                    *self._test_class(registration, histories),
                 )
             }
             is_included = self._is_included(registration, histories)
@@ -292,6 +295,20 @@ class KnownSourceRegistry:
             for item in histories
             for record in self._records_by_subject.get(item.source.incident, ())
         )
+
+    def _test_class(
+        self, registration: Registration, histories: Sequence[RegionIncidentHistory]
+    ) -> Iterator[tuple[str, Change]]:
+        """A later spectrum never takes a violation back, so a class cannot silence an alarm."""
+        if (required := registration.limits.required_class) is None:
+            return
+        ids = {item.source.incident for item in histories}
+        for record in sort_records(r for key in ids for r in self._records_by_subject.get(key, ())):
+            if (found := record.identification) and found.excludes_class(SourceClass(required)):
+                text = f"Its spectrum is not {CLASS_LABELS[SourceClass(required)]}, "
+                text += f"as registered for {registration.limits.name}"
+                yield "class", Change(found.last_s, record.created_at, text)
+                return
 
     def _test_hours(
         self, registration: Registration, opened_at: float, present_at: float

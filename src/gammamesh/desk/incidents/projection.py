@@ -18,7 +18,13 @@ from gammamesh.desk.types.history_index import (
     list_track_estimates,
     select_best_history,
 )
-from gammamesh.desk.types.records import FINDING_FIELDS, SYSTEM_OPERATOR, Record, sort_records
+from gammamesh.desk.types.records import (
+    FINDING_FIELDS,
+    SYSTEM_OPERATOR,
+    Record,
+    select_identification,
+    sort_records,
+)
 from gammamesh.desk.types.revisions import (
     REOPENED_TEXT,
     Revision,
@@ -165,6 +171,8 @@ class IncidentProjection:
         records = sort_records(
             record for member in members for record in self._records_by_subject.get(member, ())
         )
+        identification = select_identification(records)
+        records = [record for record in records if record.identification is None]
         accepted_keys = [item.acceptance.key for item in records[::-1] if item.acceptance]
         keys = [*accepted_keys, *_list_ending_keys(histories)]
         background = acceptances.find_in_force(keys)
@@ -188,6 +196,7 @@ class IncidentProjection:
             _name_revoker(incident, acceptances.find_revoker(accepted_keys[:1])),
             related_records=sort_records((*known_sources.list_records(members), *revocations)),
             void_records=find_void_causes(records, assessment.disposition, acceptances),
+            identification=identification and identification.summarize(),
         )
         if incident.needs_attention:
             # A record from a cut-off desk can be hours old, and nobody here has heard its alarm.

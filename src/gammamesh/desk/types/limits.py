@@ -1,7 +1,7 @@
 """The limits of a known source: its area, strength, count and hours."""
 
 import functools
-from typing import Annotated
+from typing import Annotated, Literal
 
 import shapely
 from msgspec import Meta, Struct
@@ -22,6 +22,7 @@ class KnownSourceLimits(Struct, frozen=True, kw_only=True, forbid_unknown_fields
 
     `expires_at` is Unix time. `source_count` is the number of simultaneous sources allowed.
     With `is_recurring`, a visit that stayed within the limits closes when it leaves.
+    With `required_class`, a visit sounds once its spectra rule that class out.
     """
 
     name: Name
@@ -35,6 +36,7 @@ class KnownSourceLimits(Struct, frozen=True, kw_only=True, forbid_unknown_fields
     source_count: Annotated[int, Meta(ge=1, le=20)] = 1
     is_recurring: bool = False
     schedule: Schedule | None = None
+    required_class: Literal["medical", "norm", "industrial", "special"] | None = None
 
     def __post_init__(self) -> None:
         areas = (self.x_m, self.polygon_m, self.route_m)

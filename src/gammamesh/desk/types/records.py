@@ -6,10 +6,12 @@ from typing import Annotated, Literal, get_args
 from msgspec import Meta, Struct, field
 
 from gammamesh.desk.types.histories import RegionIncidentHistory
+from gammamesh.desk.types.identification import IncidentIdentification
 from gammamesh.desk.types.limits import KnownSourceLimits
 from gammamesh.desk.types.revisions import Revision
 from gammamesh.desk.types.text import Name, Text
 from gammamesh.model.decision import Acceptance
+from gammamesh.spectra.result import CONCERN_RANKS
 
 RecordKind = Literal[
     "acknowledgement",
@@ -39,6 +41,7 @@ RecordKind = Literal[
     "attachment_copy",
     "escalation",
     "drill",
+    "identification",
 ]
 Disposition = Literal["false", "innocent", "resolved", "threat"]
 """In order of severity. `resolved` is a threat that has been dealt with."""
@@ -132,6 +135,7 @@ class Record(Struct, frozen=True, kw_only=True, omit_defaults=True):
     dispatch: str | None = None
     patrol: str | None = None
     attachment: Attachment | None = None
+    identification: IncidentIdentification | None = None
     while_quiet: bool = False
     peak_strength_cps: float | None = None
 
@@ -162,6 +166,29 @@ def list_concurrent_records(record: Record, records: Collection[Record]) -> list
     seen_ids = {key for item in own_records for key in item.supersedes} - {record.id}
     return sort_records(
         item for item in records if item.id not in seen_ids and record.id not in item.supersedes
+    )
+
+
+def select_identification(records: Iterable[Record]) -> IncidentIdentification | None:
+    """Return the newest about an incident; of merged incidents, the most concerning of those.
+
+    A threat's class stands until a longer measurement from the same onset replaces it.
+    """
+    newest: dict[tuple[str, int], IncidentIdentification] = {}
+    found = [
+        (item.subject, item.identification, item.id) for item in records if item.identification
+    ]
+    for subject, item, _ in sorted(found, key=lambda row: (*row[1].get_order(), row[2])):
+        newest[subject, item.onset_s] = item
+    onsets_s = dict(newest.keys())
+    return max(
+        (
+            item
+            for (subject, onset_s), item in newest.items()
+            if onset_s == onsets_s[subject] or item.result.source_class.is_threat
+        ),
+        key=lambda item: (CONCERN_RANKS[item.result.source_class], item.get_order()),
+        default=None,
     )
 
 

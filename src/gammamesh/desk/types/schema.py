@@ -4,6 +4,7 @@ from typing import Literal, NamedTuple
 
 from msgspec import Struct
 
+from gammamesh.desk.types.identification import ClassSummary
 from gammamesh.desk.types.limits import KnownSourceLimits
 from gammamesh.desk.types.records import Disposition, IncidentCause, Record, Role
 from gammamesh.model.decision import (
@@ -156,6 +157,7 @@ class Incident(Struct, frozen=True, kw_only=True):
     `heading_deg` is clockwise from true north, or from the y axis of a site without a CRS. It is
     null unless the source is moving on a known course. `cause` to `container` are from the
     disposition that stands, or else from the threat that it repeats or resolves.
+    `identification` is null until a spectrometer has been asked.
     """
 
     incident: str
@@ -213,6 +215,7 @@ class Incident(Struct, frozen=True, kw_only=True):
     records: list[Record]
     related_records: list[Record] = []
     void_records: dict[str, VoidCause] = {}
+    identification: ClassSummary | None = None
 
 
 class StaleRevisionBody(ErrorBody):

@@ -1,6 +1,6 @@
 """The simulated host of all detectors. Each can die and restart by itself."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
 from gammamesh.evaluation.simulation.invariants import InvariantChecker
 from gammamesh.evaluation.simulation.process import Environment, Process
@@ -24,6 +24,7 @@ class DetectorProcess(Process):
         self.plans = {plan.address: plan for plan in plans}
         self.stations: dict[int, DetectorStation] = {}
         self.records: dict[int, DetectorRecord] = {}
+        self.answer_query: Callable[[bytes], bytes | None] = lambda _: None
         self._checker = checker
 
     def start_detector(self, address: int) -> None:
@@ -38,6 +39,7 @@ class DetectorProcess(Process):
             self.now,
             observer=self.records[address],
             is_first_start=environment.tick == 0,
+            answer_query=lambda data: self.answer_query(data),
         )
         self.host.add_station(self.stations[address], self.now)
         self.wake()

@@ -146,13 +146,15 @@ def _match_detectors(site: Site, previous: dict[str, DetectorSpec]) -> list[Dete
 
     An optional column that `site` lacks keeps its `previous` values.
     """
-    columns = {
-        "height_m": site.height_m if site.has_heights else None,
-        "efficiency": site.efficiency,
+    labels = {
         "mast": site.masts,
         "place": site.places,
         "is_yard": site.yards,
+        "is_spectrometer": site.spectrometers,
+        "cps_per_usv_h": site.cps_per_usv_h,
     }
+    height_m = site.height_m if site.has_heights else None
+    columns = {"height_m": height_m, "efficiency": site.efficiency, **labels}
     absent_fields = [field for field, column in columns.items() if column is None]
     specs = []
     for row, detector_id in enumerate(site.ids):
@@ -160,7 +162,7 @@ def _match_detectors(site: Site, previous: dict[str, DetectorSpec]) -> list[Dete
         if old is not None:
             spec = structs.replace(spec, **{field: getattr(old, field) for field in absent_fields})
             if not (_is_moved(spec, old) or _is_resized(spec, old)):
-                spec = structs.replace(old, mast=spec.mast, place=spec.place, is_yard=spec.is_yard)
+                spec = structs.replace(old, **{field: getattr(spec, field) for field in labels})
         specs.append(spec)
     return specs
 

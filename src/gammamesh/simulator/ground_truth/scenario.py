@@ -11,6 +11,11 @@ Fraction = Annotated[float, Meta(ge=0, le=1)]
 Seed = Annotated[int, Meta(ge=0)]
 
 LayoutName = Literal["grid", "harbor"]
+Nuclide = Literal[
+    "Tc-99m", "F-18", "I-131", "K-40", "Ra-226", "Th-232", "Cs-137", "Co-60", "Ir-192", "Am-241",
+    "U-235", "Pu-239",
+]  # fmt: skip
+ShieldName = Literal["none", "patient", "cargo", "steel"]
 FaultKind = Literal["hot", "drifting", "bursting", "stuck", "dead"]
 
 
@@ -24,6 +29,7 @@ class SourceTruth(Record, frozen=True, kw_only=True):
     `strength_cps` is the excess at a nominal detector 25 m away, averaged over bearings.
     Shielding scales the emission at bearing b by 1 + anisotropy * cos(b - bearing_rad).
     With `beam_width_rad`, bearings outside that sector around `bearing_rad` get 5% of it.
+    `nuclide` and `shield` set only its spectrum, not its strength.
     """
 
     x_m: Finite
@@ -36,6 +42,8 @@ class SourceTruth(Record, frozen=True, kw_only=True):
     anisotropy: Fraction = 0.0
     bearing_rad: Finite = 0.0
     beam_width_rad: Positive | None = None
+    nuclide: Nuclide = "Cs-137"
+    shield: ShieldName = "none"
 
     def get_position(self, time_s: float) -> tuple[float, float]:
         elapsed_s = time_s - self.start_s

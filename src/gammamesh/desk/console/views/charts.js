@@ -8,6 +8,7 @@ const { circle, g, line, path, rect, text } = svg;
 const [WIDTH, HEIGHT] = [400, 130];
 const MARGIN = { left: 44, right: 10, top: 8, bottom: 20 };
 const SMOOTHING_S = 10;
+const ENERGY_TICKS_KEV = [50, 100, 200, 500, 1000, 2000];
 const SKETCH_SIZE = 300;
 
 const renderTick = (value, toY) => [
@@ -157,6 +158,43 @@ export function renderSpectrumChart(spectra) {
     html.div(
       { class: "chart-legend" },
       spectra.map(({ role }, index) => html.span({ class: `series-${index + 1}` }, role)),
+      html.div({ class: "muted push" }, title),
+    ),
+  ];
+}
+
+/** The counts above the background, and their fit, in bins of equal width on a logarithmic axis. */
+export function renderExcessChart({ edges_kev: edgesKev, counts, fitted_counts, background_counts }) {
+  const series = Object.entries({ measured: counts, fitted: fitted_counts }).map(([name, values]) => [
+    name,
+    values.map((value, index) => Math.max(0, value - background_counts[index])),
+  ]);
+  const highest = Math.max(2, ...series.flatMap(([, values]) => values));
+  const step = chooseRoundStep(highest / 2);
+  const tickCount = Math.floor(highest / step) + 2;
+  const [right, bottom] = [WIDTH - MARGIN.right, HEIGHT - MARGIN.bottom];
+  const getShare = (kev) => Math.log(kev / edgesKev[0]) / Math.log(edgesKev.at(-1) / edgesKev[0]);
+  const toX = (kev) => +(MARGIN.left + getShare(kev) * (right - MARGIN.left)).toFixed(1);
+  const toY = (count) =>
+    +(bottom - (count / step / (tickCount - 1)) * (bottom - MARGIN.top)).toFixed(1);
+  const traceSteps = (values) =>
+    `M${toX(edgesKev[0])} ${bottom}` +
+    values.map((value, index) => `V${toY(value)}H${toX(edgesKev[index + 1])}`).join("");
+  const title = "Counts above the background, against keV";
+  return [
+    svg.svg(
+      { class: "chart", viewBox: `0 0 ${WIDTH} ${HEIGHT}`, role: "img", "aria-label": title },
+      Array.from({ length: tickCount }, (_, index) => renderTick(index * step, toY)),
+      ENERGY_TICKS_KEV.map((kev) =>
+        text({ x: toX(kev), y: HEIGHT - 4, "text-anchor": "middle" }, formatInteger(kev)),
+      ),
+      series.map(([, values], index) =>
+        g({ class: `series-${index + 1}` }, path({ d: traceSteps(values) })),
+      ),
+    ),
+    html.div(
+      { class: "chart-legend" },
+      series.map(([name], index) => html.span({ class: `series-${index + 1}` }, name)),
       html.div({ class: "muted push" }, title),
     ),
   ];

@@ -12,6 +12,13 @@ const TOOLS = {
   kill_node: ["Kill node", "Click a region to kill its leader."],
 };
 const STRENGTH_FACTORS = [1, 6, 600];
+const SOURCE_KINDS = {
+  caesium: "Caesium",
+  shielded_caesium: "Shielded caesium",
+  patient: "Patient",
+  fertilizer: "Fertilizer truck",
+  plutonium: "Plutonium",
+};
 const REFRESH_INTERVAL_S = 0.5;
 
 export function loadExerciseState() {
@@ -41,6 +48,15 @@ export function renderExerciseTools() {
       },
       `${+strengthCps.toFixed(1)} cps`,
     );
+  const renderKind = ([kind, text]) =>
+    button(
+      {
+        "data-action": "selectKind",
+        "data-kind": kind,
+        "aria-pressed": String(kind === state.exerciseKind),
+      },
+      text,
+    );
   return div(
     { class: "exercise-tools toolbar" },
     span({ class: "exercise-mark" }, "Exercise"),
@@ -50,6 +66,7 @@ export function renderExerciseTools() {
     renderTool("kill_node"),
     state.tool === "plant_source" &&
       STRENGTH_FACTORS.map((factor) => renderStrength(factor * targetCps)),
+    state.tool === "plant_source" && Object.entries(SOURCE_KINDS).map(renderKind),
     span({ role: "status", "data-key": "status" }, state.tool ? TOOLS[state.tool][1] : last_event),
   );
 }

@@ -20,6 +20,7 @@ import {
   renderBadge,
   renderReplicationMark,
 } from "./parts.js";
+import { renderClassLine } from "./spectrum.js";
 
 const { a, article, div, h3, header, p, span, strong } = html;
 
@@ -42,6 +43,7 @@ export function renderIncidentCard(incident) {
     h3(a(link, incident.location_text)),
     p(`${formatPosition(incident)} · within ${formatMeters(incident.radius_m)}`),
     p({ class: isStrong && "prominent" }, `${strengthClass}: ${formatStrength(incident)}`),
+    renderClassLine(incident),
     renderIncidentNotices(incident),
     p({ class: "handling" }, describeHandling(incident)),
     listPatrols(incident).map((patrol) => p({ class: "handling" }, describePatrol(patrol))),

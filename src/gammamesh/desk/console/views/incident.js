@@ -48,6 +48,7 @@ import {
   renderTable,
 } from "./parts.js";
 import { renderRecords } from "./records.js";
+import { renderIdentification } from "./spectrum.js";
 
 const { a, article, button, details, div, form, h3, header, input, p, span, summary, textarea } =
   html;
@@ -122,6 +123,7 @@ export function renderIncident(id) {
           state.isOperator && renderFindingFields(incident),
           renderResponseForm(incident),
         ),
+        renderIdentification(incident),
         renderSection("Files", renderAttachments(incident), renderFileButtons(incident)),
         renderSection("Evidence", renderCharts(incident)),
         renderSection(
@@ -161,6 +163,7 @@ export function renderIncidentFacts(incident, formatStamp, furtherRows = []) {
     ],
     ["95% circle", `${formatMeters(incident.radius_m)} radius`],
     ["Strength", [formatStrength(incident), div({ class: "muted" }, incident.strength_text)]],
+    incident.identification && ["Class", incident.identification.text],
     ["Alarm", formatStamp(incident.opened_at)],
     ["Signal since", formatStamp(convertSiteTime(incident.first_s))],
     [

@@ -3,6 +3,7 @@
 import { html } from "../dom.js";
 import { getDraft, isEdited } from "../drafts.js";
 import {
+  CLASS_LABELS,
   convertLimitsToDraft,
   describeConcurrentEdit,
   getKnownSourceDraftKey,
@@ -96,6 +97,7 @@ function renderForm(createDefaults, id) {
     renderNumber("Strength limit (cps)", "max_strength_cps", { min: 0.001 }),
     renderNumber("Sources at once", "source_count", { min: 1, max: 20, step: 1 }),
     renderField("Valid until", "expiry", { type: "datetime-local" }, true),
+    renderRequiredClass(),
     renderCheckbox("Recurring: each visit closes by itself", "is_recurring"),
     renderCheckbox("Only at certain times", "has_schedule"),
     draft.has_schedule && renderSchedule(),
@@ -103,6 +105,18 @@ function renderForm(createDefaults, id) {
       { class: "buttons wide", "data-key": "buttons" },
       renderOperatorButton({ class: "primary", "data-guard": key }, id ? "Save" : "Register"),
       button({ type: "button", "data-action": "discardDraft" }, "Discard"),
+    ),
+  );
+}
+
+function renderRequiredClass() {
+  const labels = Object.entries({ "": "Any", ...CLASS_LABELS });
+  return label(
+    { class: "wide", "data-key": "required_class" },
+    "Isotope class (it sounds if a spectrometer finds another)",
+    select(
+      { name: "required_class" },
+      labels.map(([value, text]) => option({ value }, text)),
     ),
   );
 }

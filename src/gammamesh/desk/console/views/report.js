@@ -23,6 +23,7 @@ import {
   renderSection,
 } from "./parts.js";
 import { renderRecords } from "./records.js";
+import { renderIdentification } from "./spectrum.js";
 
 const { a, article, div, h1, h3, p } = html;
 const MAX_DECISION_COUNT = 4;
@@ -68,6 +69,7 @@ export function renderReport(id) {
           p({ class: "caveat" }, `${describeBatches(decision)}.`),
         ),
       ),
+      renderIdentification(incident),
       renderSection("Decisions", renderResource(loadHistory(incident), renderDecisions)),
     ),
   );

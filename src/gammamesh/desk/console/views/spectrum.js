@@ -1,0 +1,42 @@
+// An incident's isotope class, and the spectrum that it rests on.
+
+import { html } from "../dom.js";
+import { formatCount, formatDuration } from "../format.js";
+import { resources } from "../state.js";
+import { renderExcessChart } from "./charts.js";
+import { renderResource, renderSection } from "./parts.js";
+
+const { p, strong } = html;
+const THREAT_CLASSES = ["industrial", "special"];
+
+export function renderClassLine({ identification }) {
+  if (!identification) return null;
+  const isThreat = THREAT_CLASSES.includes(identification.class);
+  return p({ class: isThreat && "prominent", "data-key": "class" }, `Class: ${identification.text}`);
+}
+
+export function renderIdentification({ incident, identification }) {
+  if (!identification) return null;
+  const { message, last_s, is_final, reason } = identification;
+  const path = `api/incidents/${incident}/identification`;
+  return renderSection(
+    "Isotope class",
+    p(strong(identification.text)),
+    p(message, !is_final && " The measurement goes on."),
+    renderResource(resources.get(path, `${last_s} ${reason} ${is_final}`), renderSpectra),
+    p({ class: "caveat" }, "The class is advice. It never silences an alarm."),
+  );
+}
+
+function renderSpectra({ result, spectra }) {
+  if (spectra.length === 0) return null;
+  const durationS = Math.max(...spectra.map((item) => item.live_time_s));
+  const ids = spectra.map((item) => item.detector).join(", ");
+  return [
+    renderExcessChart(result),
+    p(
+      { class: "muted" },
+      `The sum of ${formatCount(spectra.length, "spectrometer")} over up to ${formatDuration(durationS)}: ${ids}.`,
+    ),
+  ];
+}

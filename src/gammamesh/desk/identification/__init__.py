@@ -1,0 +1,1 @@
+"""Asks the spectrometers near each incident for spectra, and records its isotope class."""
