@@ -171,7 +171,7 @@ def test_killed_launcher_leaves_no_process_and_its_directory_resumes(tmp_path, u
 
 def test_restored_node_and_desk_catch_up_before_they_answer(tmp_path, up_arguments):
     with LaunchedCluster(tmp_path, up_arguments) as cluster:
-        wait_for_status(cluster, lambda status: status["verdict"] == "clear")
+        wait_for_status(cluster, lambda status: status["leader"])
         names = "node-0", "desk-0"
         options = {name: [tmp_path / "backups" / name, "--data", tmp_path / name] for name in names}
         for name in names:
