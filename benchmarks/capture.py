@@ -141,6 +141,7 @@ def summarize_capture(path: Path, speed: float, shared_transmitter: bool = False
     is_within_budget = peak <= LIMIT_BYTES_PER_S + MAX_FRAME_BYTES / WINDOW_S
     return {
         "duration_s": round(float(times_s.max()), 1),
+        "bytes_per_s": round(float(sizes[~is_copy].sum() / times_s.max()), 1),
         "max_frame_bytes": int(sizes.max()),
         "is_within_budget": bool(is_within_budget and sizes.max() <= MAX_FRAME_BYTES),
         "links": summary,
