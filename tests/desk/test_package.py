@@ -194,7 +194,7 @@ def test_the_command_writes_a_package_whose_checksums_cover_every_file(desk, tmp
     assert output.count(b": OK\n") == len(archive.namelist()) - 1 == 9
     assert archive.read(f"attachments/01-{'é' * 50}.bin") == CONTENT
     assert archive.read("report.html").count(b'alt="Spectrum"') == 1
-    for arguments, cause in (["0-1"], "File exists"), (["../a"], "expected an incident's id"):
+    for arguments, cause in (["0-1"], "or --force"), (["../a"], "expected an incident's id"):
         result = run_package_command(desk, tmp_path, *arguments)
         assert (result.returncode, cause in result.stderr) == (2, True)
 

@@ -120,9 +120,21 @@ def test_the_command_writes_html_and_csv_in_which_text_stays_text(month_desks, t
         "illicit",
         "32.0",
     )
-    for options, cause in ([], "File exists"), (["-o", "a", "--time-zone", "Mars"], "IANA name"):
+    for options, cause in (
+        ([], "or --force"),
+        (["--force", "--time-zone", "Mars"], "IANA name"),
+        (["--force", "--from", "2024"], "--from 2024: expected a date"),
+        (["-o", "absent/a"], "a directory that exists"),
+        (["--force", "--from", "20240402"], "must be later"),
+    ):
         result = subprocess.run(command + options, cwd=tmp_path, capture_output=True, text=True)
         assert (result.returncode, cause in result.stderr) == (2, True)
+    subprocess.run(
+        [*command, "--force", "--from", "2024-03-31 22:00", "--time-zone", ZONE.key],
+        cwd=tmp_path,
+        check=True,
+    )
+    assert (tmp_path / "report-incidents.csv").read_text().count("operations") == 2
 
 
 def test_escalations_and_drills_are_counted_by_a_desk_that_saw_neither(isolated_pair):

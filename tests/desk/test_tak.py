@@ -2,6 +2,7 @@
 
 import math
 import signal
+import socket
 from datetime import datetime
 
 import pytest
@@ -96,6 +97,17 @@ def test_a_dead_server_is_named_and_gets_every_incident_when_it_returns(create_d
     server.start()
     assert TakClient(server).wait_for_event().get("uid") == "gammamesh.test.0-1"
     wait_until(lambda: not list_problems(desk))
+
+
+@pytest.mark.parametrize("scheme", ["tcp", "tls"])
+def test_a_server_that_closes_at_once_does_not_end_the_desk(create_desk, scheme):
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        url = f"{scheme}://127.0.0.1:{listener.getsockname()[1]}"
+        desk = create_desk(config=Config(desk=DeskConfig(tak_url=url))).start()
+        desk.publish(ALARM)
+        for _ in range(5):
+            listener.accept()[0].close()
+        assert (url in list_problems(desk)[0], desk.failure) == (True, None)
 
 
 def test_a_hung_server_is_named(create_desk, server, monkeypatch):

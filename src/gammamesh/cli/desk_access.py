@@ -1,4 +1,4 @@
-"""What the desk's clients share: finding the desk, saving its files, and printing decisions."""
+"""What the desk's clients share: finding the desk, and printing decisions."""
 
 import os
 from datetime import datetime
@@ -56,25 +56,6 @@ def read_contact(data_directory: Path, token_name: str) -> tuple[str, str]:
                 raise InputError(f"{path}: expected the fields {url_key} and {token_key}")
             return str(document[url_key]), str(document[token_key])
     raise InputError(f"{data_directory}: has neither {CLUSTER_FILE_NAME} nor {CONTACT_FILE_NAME}")
-
-
-def check_new_path(path: Path) -> None:
-    """Refuse to replace a file: the desk's state, and so the file's content, has moved on since."""
-    try:
-        path.touch(exist_ok=False)
-        path.unlink()
-    except OSError as error:
-        raise InputError(f"{path}: {error.strerror}; choose another --output") from None
-
-
-def write_new_file(path: Path, content: bytes) -> None:
-    """A failure leaves no partial file."""
-    check_new_path(path)
-    try:
-        path.write_bytes(content)
-    except OSError as error:
-        path.unlink(missing_ok=True)
-        raise InputError(f"{path}: {error.strerror}") from None
 
 
 def describe_reason(reason: str) -> str:

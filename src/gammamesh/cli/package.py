@@ -13,10 +13,9 @@ from gammamesh.cli.desk_access import (
     DeskDataOption,
     TokenOption,
     UrlOption,
-    check_new_path,
     connect_desk,
-    write_new_file,
 )
+from gammamesh.cli.outputs import ForceOption, check_output_path, write_output
 from gammamesh.model.errors import InputError
 
 OMISSIONS_NAME = "INCOMPLETE.txt"
@@ -32,6 +31,7 @@ def run_command(
     timeout_s: Annotated[
         float, typer.Option(min=1, max=3600, help="How long the desk waits for the radio.")
     ] = 110,
+    may_replace: ForceOption = False,
     data_directory: DeskDataOption = None,
     url: UrlOption = None,
     token: TokenOption = None,
@@ -40,7 +40,7 @@ def run_command(
     if not incident.replace("-", "").replace(".", "").isalnum():
         raise InputError(f"{incident}: expected an incident's id, such as 0-3")
     output_path = output_path or Path(f"incident-{incident}.zip")
-    check_new_path(output_path)
+    check_output_path(output_path, may_replace)
     with contextlib.closing(connect_desk(data_directory, url, token)) as client:
         path = f"/api/incidents/{quote(incident)}"
         client.get_json(path)
@@ -48,8 +48,7 @@ def run_command(
         content = client.fetch_file(
             f"{path}/package", timeout_s + BUILD_TIMEOUT_S, {"timeout_s": timeout_s}
         ).content
-    write_new_file(output_path, content)
-    typer.echo(output_path)
+    write_output(output_path, content)
     with zipfile.ZipFile(io.BytesIO(content)) as archive:
         if OMISSIONS_NAME in archive.namelist():
             omissions = archive.read(OMISSIONS_NAME).decode()

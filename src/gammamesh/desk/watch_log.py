@@ -106,7 +106,7 @@ class WatchLog:
         """After a failure, compare the whole history again: the peer may have another disk."""
         for peer in self._peers:
             started_at, copied_at = time.time(), self._copied_times.pop(peer.url, 0.0)
-            with contextlib.suppress(RequestError, msgspec.DecodeError, StorageError):
+            with contextlib.suppress(RequestError, msgspec.DecodeError, UnicodeError, StorageError):
                 await self._copy_peer_segments(peer, max(0.0, copied_at - HOUR_S))
                 self._copied_times[peer.url] = started_at
 

@@ -56,7 +56,9 @@ class TakSender:
         while True:
             try:
                 await self._run_connection()
-            except* (OSError, UnicodeError) as errors:
+            except* Exception as errors:
+                # A transport that its peer has just closed raises more than OSError, such as
+                # RuntimeError for a write. No failure of the TAK server may end the desk.
                 error = errors.exceptions[0]
                 cause = str(error) or "it does not answer"
                 if self.last_error is None:
@@ -72,9 +74,9 @@ class TakSender:
             reader, writer = await asyncio.open_connection(parts.hostname, parts.port, ssl=context)
         with contextlib.ExitStack() as stack:
             stack.callback(writer.transport.abort)
-            writer.get_extra_info("socket").setsockopt(
-                socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, int(SILENCE_TIMEOUT_S * 1000)
-            )
+            if (tcp_socket := writer.get_extra_info("socket")) is not None:
+                timeout_ms = int(SILENCE_TIMEOUT_S * 1000)
+                tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, timeout_ms)
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self._discard_events(reader))
                 tasks.create_task(self._send_events(writer))
@@ -98,8 +100,6 @@ class TakSender:
                 renewed_at = time.monotonic()
                 events.append(encode_ping(self._sender_uid, time.time()))
             events += self._list_due_events(is_renewal)
-            if writer.is_closing():  # uvloop would raise RuntimeError for the write.
-                raise ConnectionError("it closed the connection")
             writer.writelines(events)
             async with asyncio.timeout(SILENCE_TIMEOUT_S):
                 await writer.drain()

@@ -145,7 +145,11 @@ function simulateStep() {
   render();
 }
 
+/** A phone that is saving its battery refuses this, and the page works without it. */
+const keepScreenOn = () => navigator.wakeLock?.request().catch(() => {});
+
 function attachListeners() {
+  document.addEventListener("visibilitychange", keepScreenOn);
   addEventListener("click", ({ target }) => "simulate" in target.dataset && simulateStep());
   addEventListener("hashchange", () => location.reload());
   getElement("on-scene").addEventListener("click", ({ detail }) => detail > 1 || sendOnScene());
@@ -182,6 +186,7 @@ function watchPosition() {
 
 noteField.value = sessionStorage.getItem(DRAFT_KEY) ?? "";
 attachListeners();
+keepScreenOn();
 const watchId = watchPosition();
 setInterval(render, POLL_INTERVAL_MS);
 for (;;) {
