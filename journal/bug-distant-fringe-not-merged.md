@@ -1,4 +1,4 @@
-# An alarm three borders from a very strong source is never merged (open)
+# An alarm three borders from a very strong source was never merged (partly fixed)
 
 **Found by** the developer of [the relayed reports](fringe-attribution.md), as a limit of their design.
 
@@ -17,4 +17,9 @@ could return an ended source to each other indefinitely. A fix needs one of thos
 That removed 4 of 6 ghosts on 8 sites, and passes the test's two. The other 2 were never handed over. It was not kept: in an ordinary handover,
 the new owner's decision can arrive second. Two sources 70 m apart then became one incident in that order, and stayed two in the other, and a desk cannot undo a merge.
 
-**Test.** `tests/desk/test_distant_fringe.py`. Since [the scene](scene-fit.md), its two sites pass with three borders too, but the cause stands.
+**Fix.** A region passes a relayed source on only if it came from a neighbor whose detectors are closer to it. That distance grows along the way, so no report can
+return, and the message needs no hop count. The source must be strong enough to be seen a region farther.
+
+**Open.** At 1,000,000 cps, site 0 still keeps a second incident. Its own vague track lies 600 m from the report, and is not merged into it.
+
+**Test.** `tests/desk/test_distant_fringe.py`.

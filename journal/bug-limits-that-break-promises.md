@@ -1,4 +1,4 @@
-# Limits in the manual that break a promise (open)
+# Limits in the manual that break a promise
 
 **Found by** an independent comparison of the manual with the promises. Each was a documented limit, with no test and no known issue.
 
@@ -9,6 +9,6 @@
 | An oscillator that gains 20% puts a node over 2 s off. | Its drift is corrected only at each sample. [Fixed](bug-drifting-leader-clock.md), apart from the first 20 s of a sudden change. |
 | Replayed HELLO frames of 20 earlier sessions keep a link from a new one. | Only 16 nonces waited for an answer. [Fixed](bug-replayed-hello-blocks-session.md). |
 
-**Not fixed:** the faint pair.
+**The faint pair** is now added by [the scene](scene-fit.md), whose mixtures replace the ship.
 
-**Tests.** Expected failures in `tests/known_issues/test_open_limits.py`.
+**Test.** `test_two_faint_sources_that_pass_for_a_ship_at_first_are_listed`.

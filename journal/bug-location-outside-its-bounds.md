@@ -4,7 +4,8 @@
 - **Symptom:** 1.2% of alarms on `grid` and 2.8% on `harbor` were over 25 m off. The outdoor IRSS runs were within 15 m for 25 to 59% of the time.
   The replay's 95% circle missed the truth in 4 of 31 `source` replays with 100 detectors: by 18 m against 5.5 m (seed 4, 5,400 s), and 32 m against
   9.3 m (seed 13, 2,700 s). A source that passes within one 60 s row is one vague position.
-- **Cause:** Not isolated.
+- **Cause:** In seed 4 two detectors show the source, and its mirror image across their line fits better, by 2 to 5 nats. Its shielding and one low
+  detector favor that side. The circle holds both modes while the weaker one has 5% of the posterior ([the scene](scene-fit.md)), which it loses in the end.
 - **State:** Open, and not attempted. [Wrong first estimates](bug-wrong-estimate-becomes-final.md) are now corrected, which was not aimed at these cases.
   At 2450122, seed 4 is unchanged. Seed 13 is corrected after 272 s, to 5.8 m against 8.0 m.
 - **Test:** Seed 4 is an expected failure in `tests/known_issues/test_open_location.py`.

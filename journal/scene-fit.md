@@ -63,6 +63,13 @@ on a campaign.
 | A rebuilt source inherits a neighbor's key | It escaped the prior of that neighbor's report. Components without a key also got the prior of any report without a track. | A reported source is never rebuilt. |
 | Any region adds a masked source | One added a part of its neighbor's slowly moving source, which it saw from one side. | Beside a neighbor's source and outside the region, that neighbor decides. |
 | An excess ends once its nearest detector has 450 s of readings | A region's first 450 s could not end one, and `clear` after a departure came 128 s late or not by chance. | It needs three quarters of the seconds that the history has. |
+| A rise beside a track is that source's growth or move | A source that arrived 35 m from a weaker one took its id, and was listed as moving (4 of 4 sites). The scene had both after 1 s. | The scene is asked first. |
+| Only a source with a track masks another | Two faint ones that the classifier had taken for a ship were found, with 13 and 4 nats, and never added. | Sources that arrive together mask each other. Their margin includes the scene without all of them. |
+| Every peak from 3.8 sigmas is fitted, again every 32 s | That was 45% of a `gradual` seed at one sample, although no birth under 4.6 can pay for its prior. | Those are skipped, and an older peak waits a fifth of its age. |
+| All components are revised | Shadows took 85 of 229 s in a yard. | Only those that are a rise, or lie near a source. The budget is 4 fits a second. |
+| The error bars use the learned scale of the shielding | The last circle held 113 of 127 sources (`interacting`, 75 seeds from 4500000), most misses by 1 m. A dipole passes for a shift, so its scale is never learned. | They allow for a dipole of 0.1. |
+| A source with 150 nats is normal | One that two detectors show has a mirror image: 17 m away and 2 to 5 nats behind in [one case](bug-location-outside-its-bounds.md). | The grid is used until the other detectors give 50 nats. |
+| Tracks within 0.7 spacings merge | Two sources 22 m apart, which first seemed 30 m apart, were added and merged twice. | Two that the scene holds merge within 0.4. |
 | A suspicion needs an exclusion | One from the misfit of a source's first estimates lasted as long as that source, and 10 minutes more. | It ends once its evidence has lapsed, if a standing source arrived there in its seconds. |
 
 A wrong guess: one solver with dense Jacobians would also fit paths. It was built and tested, but a path has about 130 parameters on short

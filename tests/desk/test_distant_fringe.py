@@ -30,11 +30,11 @@ def create_region_row(seed):
     return SyntheticSite(500, seed, replace(layouts[0], detectors=specs)), layouts
 
 
-def replay_arrival_in_outage(seed, source_region):
-    """Return all decisions for 100,000 cps that arrive while region 2 has no readings for 120 s."""
+def replay_arrival_in_outage(seed, source_region, strength_cps):
+    """Return all decisions for a source that arrives while region 2 has no readings for 120 s."""
     site, layouts = create_region_row(seed)
     point = (source_region + 1) * REGION_SIZE_M - 50, REGION_SIZE_M / 2
-    site.rates[ONSET_S:] += compute_excess(site, point, 100_000)
+    site.rates[ONSET_S:] += compute_excess(site, point, strength_cps)
     counts = site.draw_counts()
     silent_indexes = [spec.index for spec in layouts[2].detectors if spec.region == 2]
     counts[ONSET_S - 20 : ONSET_S + 100, silent_indexes] = NO_READING
@@ -45,13 +45,13 @@ def replay_arrival_in_outage(seed, source_region):
 @pytest.mark.parametrize("source_region", [1, 0], ids=["two borders", "three borders"])
 def test_a_fringe_beyond_a_silent_region_is_no_second_incident(clock, source_region):
     states = []
-    for seed in (0, 2):
+    for seed, strength_cps in (0, 100_000), (2, 100_000), (2, 1_000_000):
         desk = VirtualDesk(clock)
-        for decision in replay_arrival_in_outage(seed, source_region):
+        for decision in replay_arrival_in_outage(seed, source_region, strength_cps):
             clock.time_s = decision.time_s
             desk.receive(decision)
         desk.update()
         states.append(
             sorted(incident.state for incident in desk.projection.open_incidents.values())
         )
-    assert states == [["active"], ["active"]]
+    assert states == [["active"]] * 3

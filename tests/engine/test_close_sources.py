@@ -6,7 +6,13 @@ import pytest
 
 from gammamesh.engine import RegionMonitor
 from gammamesh.model.decision import Cause
-from tests.engine.synthetic import CONFIG, START_S, SyntheticSite, get_standing_decision
+from tests.engine.synthetic import (
+    CONFIG,
+    START_S,
+    SyntheticSite,
+    get_standing_decision,
+    list_incidents,
+)
 
 FIRST, SECOND_S = (150, 150), START_S + 200
 
@@ -35,14 +41,29 @@ def test_a_second_source_40_m_away_has_its_own_incident_and_outlasts_the_first(s
 
 
 @pytest.mark.parametrize("seed", range(4))
-def test_a_circle_that_holds_two_sources_has_an_item_that_says_so(seed):
+@pytest.mark.parametrize("strength_cps", [8.0, 150.0])
+def test_a_source_keeps_its_id_and_position_when_another_arrives_35_m_away(seed, strength_cps):
+    site, second = SyntheticSite(300, seed), (185, 150)
+    site.add_source(FIRST, 21.0, START_S + 50)
+    site.add_source(second, strength_cps, SECOND_S)
+    decisions = site.replay()[1]
+    first_id = find_source(get_standing_decision(decisions, SECOND_S - 1), FIRST).incident
+    for decision in (d for d in decisions if d.time_s >= SECOND_S):
+        (first,) = (source for source in decision.sources if source.incident == first_id)
+        assert math.dist((first.x_m, first.y_m), FIRST) < 15
+    assert len(get_standing_decision(decisions, SECOND_S + 90).sources) == 2
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_two_sources_22_m_apart_have_two_incidents_or_an_item_that_says_so(seed):
     second = 172, 150
-    last = build_site(seed, second).replay()[1][-1]
-    source = find_source(last, FIRST)
-    assert source is find_source(last, second)
-    assert source.strength_cps == pytest.approx(42, rel=0.3)
-    (item,) = (i for i in last.unverified if math.dist((i.x_m, i.y_m), second) < i.radius_m)
-    assert item.cause is Cause.POSSIBLE_SOURCE
+    decisions = build_site(seed, second).replay()[1]
+    last = decisions[-1]
+    sources = {find_source(last, FIRST), find_source(last, second)}
+    assert sum(source.strength_cps for source in sources) == pytest.approx(42, rel=0.3)
+    assert len(list_incidents(decisions)) == len(sources)
+    causes = [i.cause for i in last.unverified if math.dist((i.x_m, i.y_m), second) < i.radius_m]
+    assert causes == [Cause.POSSIBLE_SOURCE] * (2 - len(sources))
 
 
 @pytest.mark.parametrize("is_compact", [False, True])

@@ -5,6 +5,7 @@ import math
 import numpy as np
 import pytest
 
+from tests.engine.builders.simultaneous_sources import assert_a_pair_is_listed
 from tests.engine.synthetic import START_S, SyntheticSite
 
 ONSET_S = START_S + 300
@@ -21,3 +22,7 @@ def test_two_target_sources_100_m_apart_are_two_incidents(seed):
     assert len(sources) == 2
     for point in points:
         assert min(math.dist(point, (source.x_m, source.y_m)) for source in sources) < 25
+
+
+def test_two_faint_sources_that_pass_for_a_ship_at_first_are_listed():
+    assert_a_pair_is_listed(3.5)

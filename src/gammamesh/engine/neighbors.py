@@ -13,8 +13,8 @@ from gammamesh.model.decision import Acceptance, Source
 from gammamesh.model.neighbor_context import NeighborContext
 from gammamesh.model.site import RegionLayout
 
-MIN_RELAYED_CPS = 100.0
-"""[physics] A weaker source adds under 0.5 cps beyond the narrowest region, of 200 m."""
+MIN_RELAYED_CPS, NARROWEST_REGION_M = 100.0, 200.0
+"""[physics] A weaker source adds under 0.5 cps beyond the narrowest region."""
 CORNER_REACH = 2.0
 """[physics] In spacings: a region across a corner from the owner sees a source this close."""
 MAX_ENDED_COUNT = 4
@@ -52,8 +52,8 @@ class Neighbors:
             return False
         self._ended += [source for source in context.ended if source not in previous.ended]
         relayed = [item for known in self._contexts.values() for item in known.relayed]
-        # Several neighbors may relay one region, so the newest copy comes last.
-        relayed.sort(key=lambda item: max((source.last_s for source in item[1]), default=0))
+        # Several neighbors may relay one region, so the newest and fullest copy comes last.
+        relayed.sort(key=lambda item: (max((s.last_s for s in item[1]), default=0), len(item[1])))
         reports = dict.fromkeys(self._newest, ()) | dict(relayed)
         distant = reports.keys() - {self._layout.region, *self._layout.neighbors}
         return sum(self.queue_report(key, reports[key], time_s) for key in sorted(distant)) > 0
@@ -64,6 +64,7 @@ class Neighbors:
             sources = self._newest.get(region, ())
             if visible := tuple(filter(self._may_reach_others, sources)):
                 relayed.append((region, visible))
+        relayed += self._list_passed_on()
         ended = [
             incident.source
             for incident in self._state.incidents
@@ -73,6 +74,25 @@ class Neighbors:
         return NeighborContext(
             self._list_watched(), tuple(relayed), tuple(ended[-MAX_ENDED_COUNT:])
         )
+
+    def _list_passed_on(self) -> list[tuple[int, tuple[Source, ...]]]:
+        """Return the relayed sources that are strong enough to reach a further region.
+
+        Each comes from a neighbor that is closer to it than this region, so none can return.
+        """
+        geometry, layout = self._geometry, self._layout
+        passed: dict[int, dict[str, Source]] = {}
+        for neighbor, context in sorted(self._contexts.items()):
+            slots = layout.list_owned_slots(neighbor)
+            for region, sources in context.relayed:
+                for source in sources if region not in (layout.region, *layout.neighbors) else ():
+                    distances_m = geometry.compute_distances_m((source.x_m, source.y_m))
+                    own_m = distances_m[geometry.own].min(initial=math.inf)
+                    min_cps = MIN_RELAYED_CPS * max(own_m / NARROWEST_REGION_M, 1) ** 2
+                    is_closer = distances_m[slots].min(initial=math.inf) < own_m
+                    if is_closer and source.strength_cps >= min_cps:
+                        passed.setdefault(region, {}).setdefault(source.incident, source)
+        return [(region, tuple(sources.values())) for region, sources in sorted(passed.items())]
 
     def _may_reach_others(self, source: Source) -> bool:
         """Return whether a region that is not adjacent to its owner may see `source`."""

@@ -9,9 +9,9 @@ class NeighborContext(Struct, frozen=True):
     """The sources that lift a neighbor's detectors, but that this region's decisions do not list.
 
     `acceptances` are those that cover its sources. `relayed` has each adjacent region's strong or
-    nearby sources, for the regions two borders away from it. `ended` has the last records of recent
-    incidents, for a neighbor that was down while they were listed and finds their sources in its
-    late readings.
+    nearby sources, for the regions two borders away from it, and the strongest of farther regions.
+    `ended` has the last records of recent incidents, for a neighbor that was down while they were
+    listed and finds their sources in its late readings.
     """
 
     acceptances: tuple[Acceptance, ...] = ()

@@ -137,10 +137,15 @@ class Component(Struct, frozen=True, eq=False, kw_only=True, omit_defaults=True)
         return self.log_levels.item(0) == ABSENT
 
     @property
+    def has_risen(self) -> bool:
+        """Whether its last change raised the rates."""
+        is_positive = self.sign > 0 and self.kind is not Kind.SHADOW
+        return (self.log_levels.item(-1) > self.log_levels.item(-2)) == is_positive
+
+    @property
     def is_single_rise(self) -> bool:
         """Whether its only change is one that the arrival of sources could make too."""
-        is_rise = self.has_arrived == (self.sign > 0 and self.kind is not Kind.SHADOW)
-        return is_rise and len(self.changes) == 1 and self.kind is not Kind.RAIN
+        return self.has_risen and len(self.changes) == 1 and self.kind is not Kind.RAIN
 
     @property
     def is_uneven(self) -> bool:

@@ -109,7 +109,7 @@ class Confirmation:
         is_coincident = any(
             abs(start_s - source.changed_s) <= NEAR_S
             for other in fit.scene
-            if other.key and other is not source
+            if (other.key or other.is_active_source) and other is not source
             for start_s, _ in other.changes
         )
         return is_coincident or len(source.changes) > 1 or self.is_overlapped(fit, source)

@@ -16,14 +16,18 @@ from gammamesh.engine.geometry import build_grid
 from gammamesh.engine.scene.components import Component
 from gammamesh.engine.scene.fit import SceneFit
 from gammamesh.engine.scene.priors import Kind
-from gammamesh.engine.scene.signatures import RADIAL_SPACINGS
+from gammamesh.engine.scene.signatures import DIPOLE_INDEXES, RADIAL_SPACINGS
 
 LINE_SIGMAS, CIRCLE_SIGMAS, AXIS_EXPONENT = 1.96, 2.448, 2.6
 """The radius that holds 95% of a normal, in its largest standard deviation: if the other is 0, if
 both are equal, and the power of their ratio that interpolates between those to within 2%."""
 
-NORMAL_NATS = 150.0
-"""[tuned] The posterior of a source with less evidence is far from normal."""
+NORMAL_NATS, UNIMODAL_NATS = 150.0, 50.0
+"""[tuned] The posterior of a source with less evidence is far from normal. Two detectors cannot
+tell a position from its mirror image, so the others must give the second."""
+
+DIPOLE_SD = 0.1
+"""[physics] Of each first harmonic, over all sources: cargo shields one side by up to a third."""
 
 _OFFSETS = build_grid(*[np.linspace(-1, 1, 33)] * 2)
 _LOG_RATIOS = np.linspace(-1.5, 1.5, 41)
@@ -41,6 +45,10 @@ def estimate_source(fit: SceneFit, component: Component) -> JointEstimate:
     # The fit bounds the position with a precision that its flat prior does not have.
     precision[:2, :2] -= (1 - 1e-3) * np.diag(linearization.precisions[:2])
     covariance = np.linalg.inv(precision)
+    # The counts hardly tell a dipole from a shift, so its learned scale stays near the typical one.
+    dipoles = posterior.whitener[:, list(DIPOLE_INDEXES)] / component.beam_sd**2
+    shifts_m = whitener[:, :2].T @ dipoles
+    covariance[:2, :2] += max(DIPOLE_SD**2 - component.beam_sd**2, 0) * shifts_m @ shifts_m.T
     minor_m, major_m = np.sqrt(np.linalg.eigvalsh(covariance[:2, :2]).clip(1e-12))
     sigmas = LINE_SIGMAS + (CIRCLE_SIGMAS - LINE_SIGMAS) * (minor_m / major_m) ** AXIS_EXPONENT
     strength_cps, rates_cps = math.exp(component.log_levels[-1]), linearization.rates_cps
@@ -67,12 +75,15 @@ def integrate_source(fit: SceneFit, source: Component) -> JointEstimate:
     """
     joint, window = estimate_source(fit, source), fit.window
     (start_s, end_s), *later = source.changes
-    if later or start_s != end_s or measure_presence(fit, source, 0) > NORMAL_NATS:
-        return joint
     geometry, index = window.detectors.geometry, int(window.axis.edges_s[:-2].searchsorted(start_s))
+    nats = np.sort(fit.information[index, index] * joint.signal**2 / 2)
+    is_normal = measure_presence(fit, source, 0) > NORMAL_NATS and nats[:-2].sum() > UNIMODAL_NATS
+    if later or start_s != end_s or is_normal:
+        return joint
     points_m = source.point + geometry.spacing_m * _OFFSETS
-    others = SceneFit(window, [other for other in fit.scene if other is not source])
-    scores, precisions = others.project_templates(geometry.compute_responses(points_m), index)
+    others = SceneFit(window, [other for other in fit.scene if other is not source], [source])
+    templates = geometry.compute_responses(points_m).astype(np.float32)
+    scores, precisions = others.project_templates(templates, index)
     log_levels = source.log_levels[-1] + _LOG_RATIOS
     levels = np.exp(log_levels)[:, None]
     nats = levels * (scores - levels * precisions / 2)

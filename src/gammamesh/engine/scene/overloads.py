@@ -59,12 +59,14 @@ def list_overloaded_slots(history: History) -> list[int]:
 def fits_high_counters(fit: SceneFit) -> bool:
     """Return whether the sources of `fit` alone give each high counter about its newest rate."""
     window = fit.window
-    sources = [c for c in fit.scene if c.kind in (Kind.SOURCE, Kind.BEAM)]
-    model_cps = sum(c.predict_excess(window.detectors, window.axis)[-1] for c in sources)
-    model_cps = model_cps + window.detectors.dry_cps
     first = int(window.axis.edges_s.searchsorted(window.axis.end_s - MIN_LINEAR_S, "right")) - 1
-    totals, exposures_s = (values[max(first, 1) :].sum(axis=0) for values in window.readings[:2])
-    rates_cps = totals / np.maximum(exposures_s, 1)
-    is_high = (np.maximum(model_cps, rates_cps) > OVERLOAD_CPS) & (exposures_s > 0)
-    ratios = (rates_cps / model_cps)[is_high]
+    totals, exposures_s = (values[max(first, 1) :] for values in window.readings[:2])
+    model_cps = np.zeros(totals.shape) + window.detectors.dry_cps
+    for source in (c for c in fit.scene if c.kind in (Kind.SOURCE, Kind.BEAM)):
+        model_cps += source.predict_excess(window.detectors, window.axis)[max(first, 1) :]
+    shares = exposures_s / np.maximum(exposures_s.sum(axis=0), 1)
+    model_cps = (shares * model_cps).sum(axis=0)
+    rates_cps = totals.sum(axis=0) / np.maximum(exposures_s.sum(axis=0), 1)
+    is_high = (np.maximum(model_cps, rates_cps) > OVERLOAD_CPS) & exposures_s.any(axis=0)
+    ratios = rates_cps[is_high] / model_cps[is_high]
     return bool(((ratios < MAX_MISFIT_RATIO) & (ratios > 1 / MAX_MISFIT_RATIO)).all())

@@ -15,7 +15,7 @@ from gammamesh.engine.arrays import NEVER_S, Span
 from gammamesh.engine.changes import Change, ChangeKind
 from gammamesh.engine.fit import JointEstimate
 from gammamesh.engine.history import FINE_PAGE_COUNT, Fit, History
-from gammamesh.engine.identity import SAME_SOURCE_REACH, IncidentRegistry
+from gammamesh.engine.identity import RESOLUTION_SPACINGS, SAME_SOURCE_REACH, IncidentRegistry
 from gammamesh.engine.parameters import PARAMETERS
 from gammamesh.engine.quarantine import Quarantines
 from gammamesh.engine.readings import PAGE_S, RETENTION_S
@@ -46,7 +46,14 @@ from gammamesh.engine.scene.suspects import update_items
 from gammamesh.engine.smoother import REFERENCE
 from gammamesh.engine.tables import Tables
 from gammamesh.engine.track import Track, TrackState
-from gammamesh.engine.tracker import FRINGE_SHARE, SETTLING_S, SIMULTANEOUS_S, Tracker, is_past
+from gammamesh.engine.tracker import (
+    FRINGE_SHARE,
+    MAX_STRENGTH_RATIO,
+    SETTLING_S,
+    SIMULTANEOUS_S,
+    Tracker,
+    is_past,
+)
 from gammamesh.engine.yards import Yards
 from gammamesh.model.status import DetectorFault
 
@@ -56,7 +63,7 @@ MIN_INTERVAL_S, MAX_INTERVAL_S, INTERVAL_SHARE = 2, 32, 1 / 6
 URGENT_SIGMAS, URGENT_INTERVAL_S = 4.5, 4
 """[tuned] An unexplained rise with this z beside a source is reviewed at this interval."""
 
-FITS_PER_S, BURST_FIT_COUNT = 8, 1000
+FITS_PER_S, BURST_FIT_COUNT = 4, 1000
 """[spec] The reviews make this many fits on average, and get at most this far ahead of that."""
 
 RESERVED_FIT_COUNT = 200
@@ -67,9 +74,6 @@ MIN_RISE_RATIO = 1.2
 
 MAX_RADIUS_SPACINGS = 1.0
 """[tuned] The locator, whose grid has no bound, estimates a source with a wider posterior."""
-
-RESOLUTION_SPACINGS = 0.4
-"""[tuned] A further source this close to a track's is only a rise of that one."""
 
 MIN_SLOT_COUNT = 4
 """[physics] Fewer detectors do not determine a source's position and strength."""
@@ -147,6 +151,37 @@ class Reconciler:
             _set_key(result, source, track)
         return True
 
+    def has_further_source(self, track: Track, span: Span, fit: Fit) -> bool:
+        """Return whether a rise within `span` is another source's, beside that of `track`."""
+        return self._find_further_source(track, span, fit) is not None
+
+    def add_further_source(self, track: Track, span: Span, fit: Fit) -> bool:
+        """Give such a source a track, because its rise has alarmed. Return whether there is one."""
+        if found := self._find_further_source(track, span, fit):
+            self._add_track(*found, fit)
+        return found is not None
+
+    def _find_further_source(
+        self, track: Track, span: Span, fit: Fit
+    ) -> tuple[SceneFit, Component] | None:
+        """It is not the source of `track` on its way: that one is still there, or unlike it."""
+        tracks, key = list_tracks(self._state), get_key(track)
+        if key not in tracks or self._count_spare_fits() <= 0 or track.estimate.saturated:
+            return None
+        result, first_s = self._search_scene(tracks, fit)[1], span[0] - SIMULTANEOUS_S
+        known = next((c for c in result.scene if c.key == key and c.is_active_source), None)
+        if known is None or known.changed_s >= first_s or not overloads.fits_high_counters(result):
+            return None
+        is_present = measure_presence(result, known, span[1]) >= PARAMETERS.exclusion_nats
+        for source in result.scene:
+            if source.key or not source.is_active_source or source.changes[0][0] < first_s:
+                continue
+            is_unlike = source.log_levels[-1] - known.log_levels[-1] > math.log(MAX_STRENGTH_RATIO)
+            is_near = math.dist(source.point, known.point) < NEIGHBOR_SPACINGS * self._spacing_m
+            if (is_present or is_unlike) and is_near and not self._find_host(result, source, []):
+                return result, source
+        return None
+
     def has_left(self, track: Track) -> bool:
         """Return whether the source of `track` has ended in the scene, and none stands near it."""
         scene, reach_m = self._state.scene.components, NEIGHBOR_SPACINGS * self._spacing_m
@@ -171,9 +206,9 @@ class Reconciler:
         ]
 
     def _may_hold_source(self, change: Change) -> bool:
-        """In a yard, the scene's sources could not beat the departures that make disturbances."""
+        """In a region that is mostly a yard, disturbances are the departures of stacks."""
         if change.kind is ChangeKind.DISTURBANCE:
-            return Yards(self._tables.geometry, self._state).get_margin(change.variance) <= 0
+            return bool(Yards(self._tables.geometry, self._state).find_slots().mean() < 1 / 2)
         return change.kind is ChangeKind.SOURCE
 
     def _list_stays(self) -> object:
@@ -283,22 +318,34 @@ class Reconciler:
             (is_cause and source.has_arrived) or self._confirmation.is_confirmed(result, source)
         ):
             return False
-        points = {component.key: component.point for component in result.scene}
-        for track in self._state.tracks:
-            if track.state is not TrackState.STANDING or track in lost or is_past(track):
-                continue
-            is_fitted = get_key(track) in kept
-            distance_m = math.dist(points.get(get_key(track), track.estimate.point), source.point)
-            reach = SAME_SOURCE_REACH if is_fitted else PARAMETERS.separation_spacings
-            if distance_m < reach * self._spacing_m:
-                return not is_fitted and self._report_rise(track, joint, start, fit)
+        if host := self._find_host(result, source, lost):
+            return get_key(host) not in kept and self._report_rise(host, joint, start, fit)
         is_hidden = self._confirmation.is_masked(result, source)
         if not (is_cause or (is_hidden and not self._confirmation.is_foreign(result, source))):
             return False
-        track = self._tracker.add_joint_track(integrate_source(result, source), start, fit)
+        track = self._add_track(result, source, fit)
         kept[get_key(track)] = track
-        _set_key(result, source, track)
         return True
+
+    def _find_host(self, result: SceneFit, source: Component, lost: list[Track]) -> Track | None:
+        """Return the standing track that is too close to `source` for two incidents."""
+        points = {component.key: component.point for component in result.scene}
+        point = integrate_source(result, source).estimate.point
+        for track in self._state.tracks:
+            if track.state is not TrackState.STANDING or track in lost or is_past(track):
+                continue
+            key, own = get_key(track), track.estimate.point
+            reach = SAME_SOURCE_REACH if key in points else PARAMETERS.separation_spacings
+            distance_m = min(math.dist(points.get(key, own), source.point), math.dist(own, point))
+            if distance_m < reach * self._spacing_m:
+                return track
+        return None
+
+    def _add_track(self, result: SceneFit, source: Component, fit: Fit) -> Track:
+        start = get_span(source.changes[-1])
+        track = self._tracker.add_joint_track(integrate_source(result, source), start, fit)
+        _set_key(result, source, track)
+        return track
 
     def _report_rise(self, track: Track, joint: JointEstimate, start: Span, fit: Fit) -> bool:
         """Locate an old `track` again, if `joint` is a rise since `start` that it lacks."""
@@ -455,9 +502,8 @@ def _get_time_s(change: Change) -> int:
 
 def _may_be_source(result: SceneFit, rival: Component) -> bool:
     """Return whether the last change of `rival` is a rise whose counts do not exclude a source."""
-    is_rise = rival.sign * (rival.log_levels[-1] - rival.log_levels[-2]) > 0
     if rival.kind in (Kind.FAULT, Kind.GROUP):
-        return bool(is_rise and rival.margin_nats < SUSPECT_NATS)
+        return rival.has_risen and rival.margin_nats < SUSPECT_NATS
     detectors, is_unseen = result.window.detectors, rival.log_levels[0] > ABSENT
     yard_nats = detectors.get_yard_nats(rival.point)
     return rival.kind is Kind.SHADOW and is_unseen and rival.margin_nats < SUSPECT_NATS + yard_nats

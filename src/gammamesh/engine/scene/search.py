@@ -64,10 +64,11 @@ SUSPECT_NATS = 6.0
 
 SUSPECT_SIGMAS = 4.6
 """[tuned] A suspect needs this z, for the search over time or the skew of an uneven source's
-scatter, unless it arrived with an even source."""
+scatter, unless it arrived with an even source. No other birth with less can pay for its prior."""
 
-RETRY_S, MAX_RETRY_NATS = 32, 20.0
-"""[tuned] A rejected peak waits this long, or until its z^2 grows by the nats that it lacked."""
+RETRY_S, RETRY_SHARE, MAX_RETRY_NATS = 32, 0.2, 20.0
+"""[tuned] A rejected peak waits this long, and unless it is a suspect this share of its age, or
+until its z^2 grows by the nats that it lacked."""
 
 
 class Search:
@@ -105,7 +106,7 @@ class Search:
             if self._window.work.fit_count > MAX_FIT_COUNT:
                 break
         for count in range(2 * MAX_BIRTH_COUNT if self.is_complete else 0):
-            due = [c for c in fit.scene if c.due_s <= self._time_s]
+            due = [c for c in fit.scene if c.due_s <= self._time_s and self._is_relevant(fit, c)]
             new = [c for c in due if c.due_s == 0 or (c.is_active_source and not c.key)]
             if (
                 not (new or (due and count < MAX_REVISION_COUNT))
@@ -114,6 +115,14 @@ class Search:
                 break
             fit = self._revise(fit, min(new or due, key=lambda c: c.due_s))
         return fit
+
+    def _is_relevant(self, fit: SceneFit, component: Component) -> bool:
+        """Return whether `component` is a source, could be one, or could take one's counts."""
+        reach_m = NEIGHBOR_SPACINGS * self._spacing_m
+        return component.has_risen or any(
+            c.kind is Kind.SOURCE and math.dist(c.point, component.point) < reach_m
+            for c in fit.scene
+        )
 
     def _localize(self, fit: SceneFit, center: Point) -> SceneFit:
         """Return `fit` with the components frozen that a move at `center` cannot affect."""
@@ -141,6 +150,9 @@ class Search:
             self.peak_sigmas = max(self.peak_sigmas, peak.sigmas)
             if self._is_rejected(peak):
                 continue
+            if abs(peak.sigmas) < SUSPECT_SIGMAS and not self._is_onset(fit, peak):
+                self._store_rejection(peak, SUSPECT_SIGMAS, None)  # as most peaks of noise are
+                continue
             local = self._localize(fit, peak.point)
             best, source = self._fit_births(local, peak, None, 0.0, is_new=True)
             if best and best.nats > local.nats and (grown := self._accept_move(fit, local, best)):
@@ -167,16 +179,25 @@ class Search:
         """Record that `best` was the best fit of `peak`, and `source` that with a source."""
         lacking_nats = abs(fit.nats - best.nats) if best else SUSPECT_NATS
         squares = peak.sigmas**2 + min(lacking_nats, MAX_RETRY_NATS)
-        sigmas = math.copysign(math.sqrt(squares), peak.sigmas)
         is_close = source is not None and source.nats > fit.nats - SUSPECT_NATS
-        time_s = self._window.axis.edges_s[peak.bin_index]
         sources = [c for c in (*fit.window.frozen, *fit.scene) if c.is_active_source]
-        is_onset = any(c.changed_s == time_s for c in sources)
         is_even = all(c.scatter_sd <= UNEVEN_SCATTER_SD for c in sources)
-        min_sigmas = MASKED_PEAK_SIGMAS if is_onset and is_even else SUSPECT_SIGMAS
+        min_sigmas = MASKED_PEAK_SIGMAS if self._is_onset(fit, peak) and is_even else SUSPECT_SIGMAS
         suspect = source.scene[-1] if source and is_close and peak.sigmas > min_sigmas else None
+        self._store_rejection(peak, math.sqrt(squares), suspect)
+
+    def _store_rejection(self, peak: Peak, sigmas: float, suspect: Component | None) -> None:
+        age_s = self._time_s - self._window.axis.edges_s.item(peak.bin_index)
+        is_tried = sigmas > SUSPECT_SIGMAS and not suspect
+        until_s = self._time_s + max(RETRY_S, int(RETRY_SHARE * age_s) * is_tried)
         self.rejections = [item for item in self.rejections if not self._is_same(peak, item)]
-        self.rejections.append(Rejection(peak.point, sigmas, self._time_s + RETRY_S, suspect))
+        sigmas = math.copysign(sigmas, peak.sigmas)
+        self.rejections.append(Rejection(peak.point, sigmas, until_s, suspect))
+
+    def _is_onset(self, fit: SceneFit, peak: Peak) -> bool:
+        """Return whether `peak` is a rise in the second of a source's change."""
+        time_s, scene = self._window.axis.edges_s[peak.bin_index], (*fit.window.frozen, *fit.scene)
+        return peak.sigmas > 0 and any(c.is_active_source and c.changed_s == time_s for c in scene)
 
     def _fit_births(
         self,
@@ -222,6 +243,8 @@ class Search:
                 if (rival_gain := self._measure_gain(fit, rival)) > gain:
                     best, gain = rival, rival_gain
                 bound = min(bound, fit.nats - rival.nats)
+                if self._lacks_source(rival, component):
+                    margin = min(margin, fit.nats - rival.nats)
             margin = min(margin, bound) if is_absent else margin
         for rival in self._fit_mixtures(fit, component):
             if (rival_gain := self._measure_gain(fit, rival)) > gain + MIN_GAIN_NATS:
@@ -243,6 +266,13 @@ class Search:
                 )
         return self._accept_move(whole, fit, best) or whole
 
+    def _lacks_source(self, fit: SceneFit, source: Component) -> bool:
+        """Return whether `source` is an active one, and `fit` has none in its stead."""
+        reach_m = NEIGHBOR_SPACINGS * self._spacing_m
+        return source.is_active_source and not any(
+            c.is_active_source and math.dist(c.point, source.point) < reach_m for c in fit.scene
+        )
+
     def _list_starts(
         self, fit: SceneFit, component: Component
     ) -> Iterator[tuple[list[Component], Kind | None, bool]]:
@@ -256,7 +286,9 @@ class Search:
         )
         if component.key not in self._fixed_keys:
             yield others, component.kind, True
+        group = [] if component.key else self._list_coincident(fit, component)
         kept = [c for c in fit.scene if c.anchor or math.dist(c.point, component.point) > reach_m]
+        kept = [c for c in kept if c.key or c not in group]
         if 1 < len(fit.scene) - len(kept) + bool(component.anchor) <= MAX_REBUILT_COUNT + 1:
             yield kept, None, False
         changes, log_levels = component.changes, component.log_levels
@@ -288,23 +320,8 @@ class Search:
 
     def _fit_mixtures(self, fit: SceneFit, component: Component) -> Iterator[SceneFit]:
         """Yield the fits in which other sources replace `component`, and what arrived with it."""
-        if not component.is_single_rise:
+        if not (replaced := self._list_coincident(fit, component)):
             return
-        edges_s = self._window.axis.edges_s
-
-        def is_coincident(other: Component) -> bool:
-            first, last = edges_s.searchsorted([other.changed_s, component.changed_s], "right")
-            return abs(other.changed_s - component.changed_s) <= MIN_RAMP_S or abs(first - last) < 2
-
-        distances_m = {
-            other: math.dist(other.point, component.point)
-            for other in fit.scene
-            if other.is_single_rise and is_coincident(other)
-        }
-        replaced = [c for c in distances_m if c.anchor is None]
-        if component not in replaced:
-            return
-        replaced = sorted(replaced, key=distances_m.__getitem__)[: MAX_REBUILT_COUNT + 1]
         others = [c for c in fit.scene if c not in replaced]
         mixtures = self._proposer.list_mixtures(fit, replaced)
         max_count = min(
@@ -314,6 +331,20 @@ class Search:
         for sources in list(itertools.islice(mixtures, max(max_count, 0)))[-MAX_SPLIT_COUNT:]:
             if component.is_uneven or not self._match_components(replaced, sources):
                 yield fit_scene(fit.window, others + sources, 2 * ITERATION_COUNT, fit.nats)
+
+    def _list_coincident(self, fit: SceneFit, component: Component) -> list[Component]:
+        """Return `component` and the nearest rises at its time, if sources could replace it."""
+        if component.anchor or not component.is_single_rise:
+            return []
+        edges_s = self._window.axis.edges_s
+
+        def is_coincident(other: Component) -> bool:
+            first, last = edges_s.searchsorted([other.changed_s, component.changed_s], "right")
+            return abs(other.changed_s - component.changed_s) <= MIN_RAMP_S or abs(first - last) < 2
+
+        rises = [c for c in fit.scene if c.is_single_rise and is_coincident(c) and not c.anchor]
+        rises.sort(key=lambda c: math.dist(c.point, component.point))
+        return rises[: MAX_REBUILT_COUNT + 1]
 
     def _match_components(self, old: list[Component], new: list[Component]) -> list[Component]:
         """Return the item of `old` for each of `new`, or none if they differ in more than a fit."""

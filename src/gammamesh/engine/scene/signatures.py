@@ -22,6 +22,8 @@ CORE_SPACINGS = 0.05
 """[physics] Within this distance of a detector, a source has no bearing."""
 
 SOURCE_TERM_COUNT = len(RADIAL_SDS) + 2 * len(HARMONICS)
+DIPOLE_INDEXES = 2 + len(RADIAL_SDS), 2 + len(RADIAL_SDS) + len(HARMONICS)
+"""Of the first harmonic's cosine and sine, in a source's shape."""
 
 RADII_SPACINGS = {Kind.SHADOW: 0.46, Kind.RAIN: 4.4}
 """[physics] The median distance at which a shadow, or a shower, has half of its level."""
