@@ -1,10 +1,14 @@
+import hashlib
+import json
 import time
 
 import pytest
 
 from gammamesh.desk.identification import identifier
+from gammamesh.spectra.files import read_spectra
 from tests.desk.scripted_desk import build_decision, build_source, wait_until
 from tests.desk.spectrometers import CAESIUM, FERTILIZER, PATIENT, SpectrometerSite
+from tests.desk.test_package import fetch_package
 
 
 @pytest.fixture
@@ -47,6 +51,25 @@ def test_incident_gets_its_class_within_the_budget_and_still_sounds(site, kind, 
     site.desk.link.answer_query = lambda *_: pytest.fail("asked again")
     time.sleep(0.3)
     assert site.desk.get_json("/api/incidents/0-1")["identification"] == found
+
+
+def test_package_and_report_have_the_class_and_every_count(site, tmp_path):
+    site.publish_alarm(site.plant_source(CAESIUM, 60))
+    site.wait_for_class(is_final)
+    details = site.desk.get_json("/api/incidents/0-1/identification")
+    archive = fetch_package(site.desk)
+    assert "Industrial: Cs-137" in archive.read("report.html").decode()
+    assert json.loads(archive.read("identification.json")) == details
+    foreground, background = read_spectra(data := archive.read("spectra-0-1.n42"), "spectra.n42")
+    assert foreground.counts == pytest.approx(details["result"]["counts"])
+    assert background.counts.sum() == sum(sum(i["background_counts"]) for i in details["spectra"])
+    (tmp_path / "spectra.n42").write_bytes(data)
+    parameters = {"name": "spectra.n42", "operator": "Operator 1"}
+    site.desk.http.post("/api/incidents/0-1/attachments", params=parameters, content=data)
+    attached = site.desk.get_json(f"/api/attachments/{hashlib.sha256(data).hexdigest()}/spectra")
+    assert attached["class_text"].startswith("Class: Industrial: Cs-137")
+    report = site.desk.get_json("/api/report", **{"from": "2020-01-01", "to": "2099-01-01"})
+    assert report["incidents"]["operations"]["by_class"] == {"industrial": 1}
 
 
 def test_known_source_sounds_on_another_class(site):

@@ -102,7 +102,11 @@ def run_command(
         or is_exercise_plan(plan_directory, plan),
         outlines=[] if outlines is None else read_outlines(outlines, geography),
         certificate_expiries=read_certificate_expiries(
-            {"--tls-certificate": tls_certificate, "--webhook-certificate": webhook_certificate}
+            {
+                "--tls-certificate": tls_certificate,
+                "--webhook-certificate": webhook_certificate,
+                "--tak-certificate": tak_certificate,
+            }
         ),
     )
     try:

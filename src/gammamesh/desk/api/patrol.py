@@ -51,6 +51,7 @@ class PatrolView(Struct, kw_only=True):
     is_explained: bool
     headline: str
     strength_text: str
+    class_text: str | None
     x_m: float
     y_m: float
     latitude: float | None
@@ -141,6 +142,7 @@ async def get_patrol_view(author: Patrol) -> Response:
         is_explained=incident.attention == "explained",
         headline=incident.headline,
         strength_text=incident.strength_text,
+        class_text=incident.identification.text if incident.identification else None,
         x_m=incident.x_m,
         y_m=incident.y_m,
         latitude=incident.latitude,

@@ -1,13 +1,16 @@
 """The spectra in attached files, reduced for plotting."""
 
 import asyncio
+import contextlib
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 from msgspec import Struct
 
+from gammamesh.desk.types.identification import describe_class
 from gammamesh.desk.types.records import Attachment
 from gammamesh.model.errors import InputError
+from gammamesh.spectra.classifier import identify_spectrum
 from gammamesh.spectra.files import read_spectra
 from gammamesh.spectra.spectrum import MAX_ENERGY_KEV, Role
 
@@ -29,10 +32,14 @@ class SpectrumPlot(Struct):
 
 
 class AttachedSpectra(Struct):
-    """`error` says why a file that is named like a spectrum has none."""
+    """`error` says why a file that is named like a spectrum has none.
+
+    `class_text` is the classifier's answer, for a file that also holds a background.
+    """
 
     spectra: list[SpectrumPlot] = []
     error: str | None = None
+    class_text: str | None = None
 
 
 class SpectrumCache:
@@ -62,6 +69,10 @@ def _parse_spectra(content: bytes, name: str) -> AttachedSpectra:
         spectra = read_spectra(content, name)
     except InputError as error:
         return AttachedSpectra(error=str(error))
+    class_text = None
+    if len(spectra) > 1:
+        with contextlib.suppress(InputError):
+            class_text = f"Class: {describe_class(identify_spectrum(spectra[0], spectra[1]))}."
     max_energy_kev = min(MAX_ENERGY_KEV, float(spectra[0].edges_kev[-1]))
     edges_kev = np.linspace(0.0, max_energy_kev, PLOT_BIN_COUNT + 1)
     return AttachedSpectra(
@@ -73,5 +84,6 @@ def _parse_spectra(content: bytes, name: str) -> AttachedSpectra:
                 item.rebin_counts(edges_kev).round(2).tolist(),
             )
             for item in spectra
-        ]
+        ],
+        class_text=class_text,
     )

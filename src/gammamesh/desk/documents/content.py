@@ -5,6 +5,7 @@ from dataclasses import dataclass
 from gammamesh.desk.documents.attached_spectra import AttachedSpectra
 from gammamesh.desk.documents.cited_readings import CitedReadings
 from gammamesh.desk.geography import Geography
+from gammamesh.desk.types.identification import IncidentIdentification
 from gammamesh.desk.types.records import Attachment
 from gammamesh.desk.types.schema import HistoryEntry, Incident
 from gammamesh.runtime.clock import SiteClock
@@ -32,6 +33,7 @@ class PackageContent:
     clock: SiteClock
     geography: Geography
     incident: Incident
+    identification: IncidentIdentification | None
     history: list[HistoryEntry]
     escalation_times: list[float]
     readings: CitedReadings

@@ -13,10 +13,12 @@ from matplotlib.patches import Circle
 from gammamesh.desk.documents.attached_spectra import SpectrumPlot
 from gammamesh.desk.documents.content import PackageContent
 from gammamesh.model.site import DetectorSpec
+from gammamesh.spectra.result import Identification
 
 ALARM_COLOR = "#b3141d"
 PLOTTED_DETECTOR_COUNT = 4
 MAPPED_DETECTOR_COUNT = 16
+ENERGY_TICKS_KEV = (50, 100, 200, 500, 1000, 2000)
 SMOOTHING_S = 10
 
 
@@ -79,6 +81,16 @@ def draw_counts(content: PackageContent) -> str:
         ]
         axes.plot(np.array(times_s) - onset_s, np.array(means), linewidth=1)
     axes.axvline(0, color="0.5", linewidth=0.8, linestyle="--")
+    return _encode_figure(figure)
+
+
+def draw_excess(result: Identification) -> str:
+    figure, axes = _create_axes(8.0, 2.6, xlabel="keV", ylabel="Counts above the background")
+    for label, counts in ("measured", result.counts), ("fitted", result.fitted_counts):
+        axes.stairs(np.subtract(counts, result.background_counts), result.edges_kev, label=label)
+    axes.set_xscale("log")
+    axes.set_xticks(ENERGY_TICKS_KEV, map(str, ENERGY_TICKS_KEV))
+    axes.legend(frameon=False)
     return _encode_figure(figure)
 
 

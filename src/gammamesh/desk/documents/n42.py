@@ -7,11 +7,12 @@ but SandiaSpecUtils, the reader of InterSpec, refuses a file that has nothing el
 import re
 import uuid
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from importlib.metadata import version
 from xml.etree.ElementTree import Element, SubElement
 
 from gammamesh.desk.documents.content import PackageContent
+from gammamesh.desk.types.identification import IncidentIdentification
 from gammamesh.desk.types.wording import STRENGTH_CAVEAT
 from gammamesh.desk.types.xml_text import (
     add_children,
@@ -20,33 +21,24 @@ from gammamesh.desk.types.xml_text import (
     serialize_document,
 )
 from gammamesh.model.site import DetectorSpec
+from gammamesh.spectra.spectrum import BIN_EDGES_KEV
 
 N42_NAMESPACE = "http://physics.nist.gov/N42/2011/N42"
 ID_PREFIX = "gammamesh."
 """Starts every id but a detector's, from which `_assign_ids` removes all dots."""
-GROSS_CALIBRATION_ID = ID_PREFIX + "gross"
+CALIBRATION_ID = ID_PREFIX + "calibration"
 
 
 def build_n42(content: PackageContent) -> bytes:
-    incident, readings = content.incident, content.readings
-    attributes = {
-        "n42DocUUID": str(uuid.uuid4()),
-        "n42DocDateTime": format_date_time(content.created_at),
-    }
-    root = Element("RadInstrumentData", attributes, xmlns=N42_NAMESPACE)
-    for remark in (
-        f"{'EXERCISE: ' * content.is_exercise}Incident {incident.incident} at {content.site_name}",
+    readings, ids = content.readings, _assign_ids(content.readings.counts)
+    root = _build_root(
+        content,
+        ids,
         "A spectrum of one channel is a gross count, and its energy calibration is nominal.",
         "A second that is absent was not cited, or has no reading. It is not a count of zero.",
         *readings.omissions,
-    ):
-        add_children(root, Remark=remark)
-    add_children(root, RadInstrumentDataCreatorName="gammamesh")
-    _add_instrument(root, content)
-    ids = _assign_ids(readings.counts)
-    for detector, detector_id in ids.items():
-        _add_detector(root, detector, detector_id)
-    calibration = SubElement(root, "EnergyCalibration", id=GROSS_CALIBRATION_ID)
+    )
+    calibration = SubElement(root, "EnergyCalibration", id=CALIBRATION_ID)
     add_children(calibration, CoefficientValues="0 3000 0")
     if backgrounds := {key: (sum(v.values()), len(v)) for key, v in readings.backgrounds.items()}:
         first_s, last_s = readings.background_s
@@ -62,6 +54,46 @@ def build_n42(content: PackageContent) -> bytes:
         _add_measurement(root, content, ids, "Foreground", time_s, 1, counts)
     _add_analysis(root, content, ids.values())
     return serialize_document(root).encode()
+
+
+def build_spectra_n42(content: PackageContent, found: IncidentIdentification) -> bytes:
+    """A file of its own, since readers would add these spectra to the gross counts."""
+    specs = {
+        spec.id: spec
+        for layout in content.geography.layouts
+        for spec in sorted(layout.detectors, key=lambda spec: not spec.retired)
+    }
+    ids = _assign_ids(specs[item.detector] for item in found.spectra)
+    root = _build_root(content, ids, f"Isotope class: {found.summarize().text}")
+    calibration = SubElement(root, "EnergyCalibration", id=CALIBRATION_ID)
+    add_children(calibration, EnergyBoundaryValues=" ".join(f"{e:.2f}" for e in BIN_EDGES_KEV))
+    for item in found.spectra:
+        spec, time_s = specs[item.detector], item.background_live_time_s
+        background = {spec: (" ".join(map(str, item.background_counts)), time_s)}
+        _add_measurement(
+            root, content, ids, "Background", item.background_first_s, time_s, background
+        )
+        foreground = {spec: (" ".join(map(str, item.counts)), item.live_time_s)}
+        duration_s = item.last_s + 1 - item.first_s
+        _add_measurement(root, content, ids, "Foreground", item.first_s, duration_s, foreground)
+    _add_analysis(root, content, ids.values())
+    return serialize_document(root).encode()
+
+
+def _build_root(content: PackageContent, ids: dict[DetectorSpec, str], *remarks: str) -> Element:
+    attributes = {
+        "n42DocUUID": str(uuid.uuid4()),
+        "n42DocDateTime": format_date_time(content.created_at),
+    }
+    root = Element("RadInstrumentData", attributes, xmlns=N42_NAMESPACE)
+    title = f"Incident {content.incident.incident} at {content.site_name}"
+    for remark in ("EXERCISE: " * content.is_exercise + title, *remarks):
+        add_children(root, Remark=remark)
+    add_children(root, RadInstrumentDataCreatorName="gammamesh")
+    _add_instrument(root, content)
+    for detector, detector_id in ids.items():
+        _add_detector(root, detector, detector_id)
+    return root
 
 
 def _assign_ids(detectors: Iterable[DetectorSpec]) -> dict[DetectorSpec, str]:
@@ -112,9 +144,9 @@ def _add_measurement(
     class_code: str,
     start_s: int,
     duration_s: int,
-    counts: dict[DetectorSpec, tuple[int, int]],
+    counts: Mapping[DetectorSpec, tuple[int | str, int]],
 ) -> None:
-    """`counts` has each detector's (count, live time in seconds)."""
+    """`counts` has each detector's (count or channel data, live time in seconds)."""
     measurement_id = f"{ID_PREFIX}{len(root)}"
     measurement = SubElement(root, "RadMeasurement", id=measurement_id)
     add_children(
@@ -130,7 +162,7 @@ def _add_measurement(
             "Spectrum",
             id=f"{measurement_id}.{ids[detector]}",
             radDetectorInformationReference=ids[detector],
-            energyCalibrationReference=GROSS_CALIBRATION_ID,
+            energyCalibrationReference=CALIBRATION_ID,
         )
         add_children(spectrum, LiveTimeDuration=f"PT{live_time_s}S", ChannelData=str(count))
     for detector in counts:

@@ -14,7 +14,7 @@ from gammamesh.desk.documents.attached_spectra import SpectrumCache
 from gammamesh.desk.documents.cited_readings import fetch_cited_readings, select_decisions
 from gammamesh.desk.documents.content import PackageContent, PackagedFile
 from gammamesh.desk.documents.incident_report import render_incident_report
-from gammamesh.desk.documents.n42 import build_n42
+from gammamesh.desk.documents.n42 import build_n42, build_spectra_n42
 from gammamesh.desk.service import Desk
 from gammamesh.desk.types.schema import HistoryEntry, Incident
 from gammamesh.storage.errors import StorageError
@@ -51,6 +51,7 @@ async def collect_content(
 ) -> PackageContent:
     """The readings of the first alarm and of the current estimate come first, then the newest."""
     created_at, is_exercise = time.time(), desk.announcer.is_exercise(incident.incident)
+    identification = desk.identifier.find_identification(incident)
     keys = [(item.region, item.sequence) for item in history if item.source and not item.is_lost]
     ranges = [(region, sequence, sequence) for region, sequence in keys]
     received = dict(zip(keys, await desk.mirror.read_decisions(ranges), strict=True))
@@ -74,6 +75,7 @@ async def collect_content(
         clock=desk.clock,
         geography=desk.geography,
         incident=incident,
+        identification=identification,
         history=history,
         escalation_times=desk.outbox.list_escalation_times(
             (incident.incident, *incident.merged_incidents)
@@ -115,6 +117,11 @@ def build_documents(content: PackageContent) -> dict[str, bytes]:
     }
     if content.readings.reading_count:
         documents[f"incident-{content.incident.incident}.n42"] = build_n42(content)
+    if (found := content.identification) is not None:
+        documents["identification.json"] = _format_json(found)
+        if found.spectra:
+            name = f"spectra-{content.incident.incident}.n42"
+            documents[name] = build_spectra_n42(content, found)
     if content.omissions:
         documents[OMISSIONS_NAME] = "".join(f"{line}\n" for line in content.omissions).encode()
     return documents

@@ -53,6 +53,7 @@ class IncidentSummary(Struct, kw_only=True):
     escalated_count: int
     by_outcome: dict[Outcome, int]
     by_cause: dict[str, int]
+    by_class: dict[str, int]
     by_place: dict[str, dict[str, int]]
     by_day: dict[str, int]
     by_known_source: dict[str, int]
@@ -165,6 +166,9 @@ def _summarize_incidents(facts: Sequence[IncidentFacts], zone: ZoneInfo) -> Inci
         escalated_count=sum(item.is_escalated for item in facts),
         by_outcome={name: outcomes[name] for name in get_args(Outcome)},
         by_cause=_count_values(map(_get_cause, facts)),
+        by_class=_count_values(
+            found.source_class.value for i in facts if (found := i.incident.identification)
+        ),
         by_place={place: _count_values(causes_by_place[place]) for place in places},
         by_day={day.isoformat(): count for day, count in sorted(Counter(days).items())},
         by_known_source=_count_values(filter(None, (i.incident.known_source for i in facts))),

@@ -85,7 +85,7 @@ def build_report_csv(report: PeriodReport, zone: ZoneInfo) -> bytes:
 def _list_summary_rows(summary: IncidentSummary, zone: ZoneInfo) -> Iterator[tuple[object, ...]]:
     for name in ("count", "open_count", "escalated_count"):
         yield "total", "", name, getattr(summary, name)
-    for table in ("outcome", "cause", "day", "known_source"):
+    for table in ("outcome", "cause", "class", "day", "known_source"):
         for name, count in getattr(summary, f"by_{table}").items():
             yield table, name, "count", count
     for place, counts in summary.by_place.items():

@@ -78,11 +78,7 @@ class IncidentIdentification(Struct, frozen=True, kw_only=True):
 
     def summarize(self) -> ClassSummary:
         result, dose_rate = self.result, self.dose_rate
-        label = CLASS_LABELS[result.source_class]
-        text = label[0].upper() + label[1:]
-        if result.nuclides:
-            text += "; likeliest " if result.source_class is SourceClass.UNKNOWN else ": "
-            text += ", ".join(f"{item.name} ({item.probability:.0%})" for item in result.nuclides)
+        text = describe_class(result)
         if dose_rate is not None:
             text += f"; {dose_rate.usv_h:g} µSv/h at detector {dose_rate.detector}"
         return ClassSummary(
@@ -95,3 +91,12 @@ class IncidentIdentification(Struct, frozen=True, kw_only=True):
             is_final=self.is_final,
             text=text,
         )
+
+
+def describe_class(result: Identification) -> str:
+    label = CLASS_LABELS[result.source_class]
+    text = label[0].upper() + label[1:]
+    if result.nuclides:
+        text += "; likeliest " if result.source_class is SourceClass.UNKNOWN else ": "
+        text += ", ".join(f"{item.name} ({item.probability:.0%})" for item in result.nuclides)
+    return text

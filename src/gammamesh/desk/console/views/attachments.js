@@ -32,9 +32,10 @@ function renderImage({ sha256, name }) {
 }
 
 function renderSpectra({ sha256 }) {
-  return renderResource(resources.get(`api/attachments/${sha256}/spectra`), ({ spectra, error }) => [
+  return renderResource(resources.get(`api/attachments/${sha256}/spectra`), ({ spectra, error, class_text }) => [
     error && p({ class: "notice warning" }, `It cannot be plotted. ${error}.`),
     spectra.length > 0 && renderSpectrumChart(spectra),
+    class_text && p(class_text),
   ]);
 }
 
