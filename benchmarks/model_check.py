@@ -15,6 +15,8 @@ CHECKS = {
     "a rollback, three terms": Bounds(3, 0, restart_count=1, rollback_count=1),
     "a rollback, a delayed message": Bounds(2, 1, restart_count=1, rollback_count=1),
     "a rollback, a client entry": Bounds(2, 0, 1, rollback_count=1, proposal_count=1),
+    "a rollback, a reference": Bounds(2, 0, 1, 1, proposal_count=1, has_references=True),
+    "a reference, a delayed message": Bounds(2, 1, 0, proposal_count=1, has_references=True),
     "a rollback and a restart": Bounds(2, 0, restart_count=2, rollback_count=1),
     "a rollback, witnesses": Bounds(2, 0, 1, rollback_count=1, has_witnesses=True),
     "the same, three terms, depth 16": Bounds(3, 0, 1, 1, has_witnesses=True, max_depth=16),

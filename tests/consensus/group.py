@@ -55,7 +55,11 @@ class Group:
         self.witness = LOG_START
         self.snapshot_count = 0
         self.sent: list[tuple[int, int, bytes]] = []
+        self.transmitted: list[tuple[int, bytes]] = []
+        self.rebuild_probabilities: tuple[float, float, float] | None = None
+        """Of right data, wrong data and none yet. With None, no entry goes by reference."""
         self._events: list[tuple[float, int, Callable[[], None]]] = []
+        self._referenced_data: list[bytes] = []
         self._sequence = itertools.count()
         self._deadlines = [math.inf] * replica_count
         self._disk_times = [0.0] * replica_count
@@ -83,6 +87,7 @@ class Group:
             self.now,
             lambda: Snapshot(self.applied[rank], self._build_state(self.applied[rank])),
             self.size_limits,
+            rebuild_entry=self._rebuild_entry,
         )
         self.poll(rank)
 
@@ -115,13 +120,17 @@ class Group:
         if self.has_witnesses and node.recovery.is_polling:
             node.observe_witness(self.witness, self.now)
             node.mark_witnesses_polled(self.now)
+        node.retry_references()
         deadline = node.tick(self.now, lambda peer: self._heard_times.get((peer, rank), -math.inf))
         assert deadline > self.now
         if (write := node.take_write()) is not None:
             self._disk_times[rank] = max(self._disk_times[rank], self.now + self.fsync_s)
             self._schedule(self._disk_times[rank], lambda: self._confirm_write(node, write))
-        for peer, payload, _ in node.take_messages(self.now, lambda p: self._get_backlog(rank, p)):
-            self._transmit(node, peer, payload)
+        outgoing = node.take_messages(self.now, lambda peer, _: self._get_backlog(rank, peer))
+        for peers, payload, _ in outgoing:
+            self.transmitted.append((rank, payload))
+            for peer in peers:
+                self._transmit(node, peer, payload)
         self._apply_committed(node)
         if not self.now < self._deadlines[rank] <= deadline:
             self._deadlines[rank] = deadline
@@ -129,6 +138,10 @@ class Group:
 
     def _build_state(self, position: LogPosition) -> bytes:
         return random.Random(position.log_index).randbytes(self.snapshot_bytes)
+
+    def _rebuild_entry(self, log_index: int, reference: bytes) -> bytes | None:
+        results = [self._referenced_data[int.from_bytes(reference)], b"wrong", None]
+        return self.random.choices(results, self.rebuild_probabilities)[0]
 
     def _schedule(self, time: float, action: Callable[[], None]) -> None:
         heapq.heappush(self._events, (time, next(self._sequence), action))
@@ -141,7 +154,12 @@ class Group:
         self._schedule(self.now + 1, self._propose_periodically)
         for rank, node in self.nodes.items():
             if node.is_leader and self.entry_bytes is not None:
-                node.propose(self.random.randbytes(self.entry_bytes), self.now)
+                data = self.random.randbytes(self.entry_bytes)
+                reference = None
+                if self.rebuild_probabilities is not None:
+                    reference = len(self._referenced_data).to_bytes(2)
+                    self._referenced_data.append(data)
+                node.propose(data, self.now, reference)
                 self.poll(rank)
 
     def _confirm_write(self, node: RaftNode, write: Write) -> None:

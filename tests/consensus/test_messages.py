@@ -11,21 +11,23 @@ from gammamesh.consensus.node import RaftNode
 from gammamesh.consensus.types import Snapshot, create_empty_state
 from gammamesh.model.errors import ProtocolError
 from gammamesh.model.reading import LOG_START, LogPosition
+from gammamesh.protocol.codec.bit_struct import MAX_INTEGER
 
-integers = st.integers(0, messages.MAX_INTEGER)
+integers = st.integers(0, MAX_INTEGER)
 positions = st.builds(LogPosition, integers, integers)
 flags = st.booleans()
 term_tags = integers.map(messages.get_term_tag)
 index_tags = integers.map(messages.get_index_tag)
-entries = st.lists(st.tuples(integers, st.binary())).map(sorted).map(tuple)
+payloads = st.builds(messages.Payload, st.binary(), st.none() | integers)
+entries = st.lists(st.tuples(integers, payloads)).map(tuple)
 any_message = st.one_of(
     st.builds(messages.Probe, integers, positions),
     st.builds(messages.Status, integers, integers, positions, flags, flags, flags),
     st.builds(messages.VoteRequest, integers, positions),
     st.builds(messages.Vote, integers, positions, flags),
-    st.builds(messages.Append, integers, integers, positions, integers, entries),
+    st.builds(messages.Append, integers, positions, integers, entries),
     st.builds(messages.Ack, integers, integers, flags),
-    st.builds(messages.Reject, integers, integers, positions, flags),
+    st.builds(messages.Reject, integers, positions, integers, flags),
     st.builds(messages.SnapshotChunk, integers, integers, positions, *[integers] * 3, st.binary()),
     st.builds(messages.SnapshotAck, integers, integers, integers, flags),
     st.builds(
@@ -33,7 +35,7 @@ any_message = st.one_of(
         term_tags,
         index_tags,
         st.integers(-5000, 5000),
-        st.lists(st.binary()).map(tuple),
+        st.lists(payloads).map(tuple),
     ),
     st.builds(messages.ShortAck, term_tags, index_tags),
 )
@@ -67,7 +69,7 @@ def test_arbitrary_payloads_raise_only_protocol_errors(payloads):
         with contextlib.suppress(ProtocolError):
             node.receive(1, payload, 1.0)
         node.tick(1.0, lambda _: 1.0)
-        node.take_messages(1.0, lambda _: 0)
+        node.take_messages(1.0, lambda *_: 0)
     assert node.commit_position.log_index <= node.last_position.log_index
 
 
@@ -75,7 +77,7 @@ def test_arbitrary_payloads_raise_only_protocol_errors(payloads):
     ("message", "cause"),
     [
         (messages.VoteRequest(5, LOG_START), "does not belong to rank 1"),
-        (messages.Append(4, 1, LOG_START, 0, ((7, b"x"),)), "decrease"),
+        (messages.Append(4, LOG_START, 0, ((7, messages.Payload(b"x")),)), "decrease"),
     ],
 )
 def test_impossible_terms_are_refused_without_effect(message, cause):

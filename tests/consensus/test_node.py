@@ -43,6 +43,49 @@ def test_steady_state_costs_three_bytes_each_way():
     assert sizes == [(False, 3)] * 20 + [(True, 70 + 3)] * 20
 
 
+def count_leader_bytes(group: Group, leader: int) -> int:
+    return sum(len(payload) for sender, payload in group.transmitted if sender == leader)
+
+
+@pytest.mark.parametrize("replica_count", [3, 5])
+def test_an_entry_is_transmitted_once_for_all_followers(replica_count):
+    group, leader, _ = start_group(replica_count)
+    group.transmitted.clear()
+    group.run_for(10)
+    assert count_leader_bytes(group, leader) == 10 * (70 + 3)
+
+
+def test_a_returning_follower_is_sent_only_the_entries_that_it_missed():
+    group, leader, (follower, _) = start_group()
+    group.kill(follower)
+    group.run_for(40)
+    group.transmitted.clear()
+    group.start(follower)
+    group.run_for(60)
+    assert group.nodes[follower].is_caught_up
+    assert count_leader_bytes(group, leader) < 1.15 * (40 + 60) * 70
+
+
+@pytest.mark.parametrize(
+    ("rebuild_probabilities", "max_bytes"), [((1, 0, 0), 14), ((1, 0, 1), 20), ((0, 1, 0), 190)]
+)
+def test_a_reference_replaces_the_data_unless_the_digest_differs(rebuild_probabilities, max_bytes):
+    group, leader, _ = start_group()
+    group.rebuild_probabilities = rebuild_probabilities
+    group.transmitted.clear()
+    group.run_for(30)
+    assert min(group.applied).log_index >= group.nodes[leader].last_position.log_index - 4
+    assert count_leader_bytes(group, leader) <= 30 * max_bytes
+
+
+def test_a_reference_is_not_acknowledged_before_it_is_rebuilt():
+    group, _, _ = start_group()
+    group.rebuild_probabilities = (0, 0, 1)
+    assert not group.run_until_commit(5)
+    group.rebuild_probabilities = (1, 0, 0)
+    assert group.run_until_commit(2)
+
+
 def test_leader_sends_before_its_fsync_and_follower_acknowledges_after():
     group, leader, _ = start_group()
     group.fsync_s, group.entry_bytes = 5, None
@@ -273,10 +316,11 @@ def inject_fault(group: Group, old_disks: dict, rolled_back: set[int]) -> None:
                 group.start(missing)
 
 
-def run_random_faults(replica_count: int, seed: int) -> None:
+def run_random_faults(replica_count: int, seed: int, has_references: bool = False) -> None:
     group = Group(replica_count, seed, SMALL_LIMITS)
     group.entry_bytes, group.snapshot_bytes = 10, 150
     group.has_witnesses = False
+    group.rebuild_probabilities = (0.6, 0.1, 0.3) if has_references else None
     group.loss_probability = group.random.choice([0, 0.1, 0.3])
     group.max_extra_delay_s = group.random.choice([0, 1, 10])
     group.fsync_s = group.random.choice([0.01, 0.5])
@@ -298,3 +342,8 @@ def run_random_faults(replica_count: int, seed: int) -> None:
 @pytest.mark.parametrize(("replica_count", "seed"), list(itertools.product([3, 5], range(20))))
 def test_random_faults_lose_no_committed_entry(replica_count, seed):
     run_random_faults(replica_count, seed)
+
+
+@pytest.mark.parametrize(("replica_count", "seed"), list(itertools.product([3, 5], range(10))))
+def test_random_faults_and_wrong_rebuilds_lose_no_committed_entry(replica_count, seed):
+    run_random_faults(replica_count, seed, has_references=True)

@@ -9,7 +9,7 @@ from gammamesh.engine.fit import Estimate
 from gammamesh.evaluation.simulation.measurements import plant_source
 from gammamesh.model.decision import Acceptance
 from gammamesh.model.neighbor_context import NeighborContext
-from gammamesh.protocol.codec.halo_messages import HALO_DECODER, HaloData
+from gammamesh.protocol.codec.halo_messages import UPDATE_DECODER, HaloUpdate, PinCursor
 from gammamesh.region.halo_context import decode_context, encode_context
 from gammamesh.region.scoring import Scorer
 from tests.engine.builders.acceptances import accept_source
@@ -26,8 +26,8 @@ def build_context(time_s):
 
 
 def test_a_context_arrives_in_the_receivers_log_time():
-    halo = HaloData(5, 900, 0, b"", context=encode_context(build_context(1000), 100))
-    received = HALO_DECODER.decode(msgspec.msgpack.encode(halo)).context
+    halo = HaloUpdate(900, PinCursor(), context=encode_context(build_context(1000), 100))
+    received = UPDATE_DECODER.decode(msgspec.msgpack.encode(halo)).context
     assert decode_context(received, 30) == build_context(930)
 
 

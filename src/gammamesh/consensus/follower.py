@@ -1,31 +1,73 @@
-"""The follower's side of replication: appends and snapshot chunks in, answers out."""
+"""The follower's side of replication: appends and snapshot chunks in, answers out.
+
+A leader sends each entry once, to all followers. One that follows a gap waits in a buffer, which is
+the same as a delayed message: it is appended only after its predecessor matches.
+"""
 
 import zlib
+from collections.abc import Callable
+from typing import NamedTuple
 
+from gammamesh.consensus.limits import MAX_BUFFERED_ENTRY_COUNT
 from gammamesh.consensus.log import RaftLog
 from gammamesh.consensus.messages import (
     Ack,
     Append,
+    Payload,
     Reject,
     ShortAppend,
     SnapshotAck,
     SnapshotChunk,
+    compute_entry_digest,
     expand_index_tag,
     get_term_tag,
 )
 from gammamesh.consensus.types import Entry, Snapshot
 from gammamesh.model.reading import LogPosition
 
+RebuildEntry = Callable[[int, bytes], bytes | None]
+"""Returns the data of the entry at a log index from its reference, or None if it cannot yet.
+
+The log matches the leader's up to that index. Wrong data is harmless: the leader then sends it.
+"""
+
+
+class _BufferedEntry(NamedTuple):
+    previous: LogPosition
+    term: int
+    payload: Payload
+    commit_index: int
+
 
 class LogReceiver:
     """Follows the leader of one term. The caller sends answers only once the log is durable."""
 
-    def __init__(self, log: RaftLog) -> None:
+    def __init__(self, log: RaftLog, rebuild_entry: RebuildEntry) -> None:
         self._log = log
+        self._rebuild_entry = rebuild_entry
+        self._buffer: dict[int, _BufferedEntry] = {}
+        self._refused_index = 0
+        """The last entry whose rebuilt data did not match its digest."""
         self._has_matched = False
         self._has_diverged = False
         self._snapshot_checksum = 0
         self._snapshot_data = b""
+
+    @property
+    def buffered_commit_index(self) -> int:
+        return self._buffer[max(self._buffer)].commit_index if self._buffer else 0
+
+    @property
+    def is_waiting(self) -> bool:
+        """Whether the buffer holds entries: behind a gap, or from a reference on."""
+        return bool(self._buffer)
+
+    def get_payload(self, log_index: int) -> Payload | None:
+        item = self._buffer.get(log_index)
+        return None if item is None else item.payload
+
+    def discard_buffer(self) -> None:
+        self._buffer.clear()
 
     def expand_append(self, message: ShortAppend) -> Append | None:
         """Return the full form, or None if this replica lacks the context that it assumes."""
@@ -35,46 +77,103 @@ class LogReceiver:
         previous_index = max(0, expand_index_tag(message.previous_tag, self._log.last.log_index))
         return Append(
             term,
-            0,
             LogPosition(term, previous_index),
             previous_index + message.commit_offset,
             tuple((term, payload) for payload in message.payloads),
         )
 
-    def receive_append(self, message: Append, is_voter: bool) -> Ack | Reject:
-        log = self._log
-        log_index = message.previous.log_index
-        if not self._matches(message.previous):
-            return self._reject(message)
-        for term, data in message.entries:
-            log_index += 1
-            if not self._matches(LogPosition(term, log_index)):
-                if self._has_diverged:
-                    return self._reject(message)
-                log.append(Entry(log_index, term, data))
-        log.commit_through(min(message.commit_index, log_index))
-        self._has_matched = True
-        return Ack(log.term, log_index, is_voter)
+    def receive_append(self, message: Append, is_voter: bool) -> list[Ack | Reject]:
+        previous = message.previous
+        for term, payload in message.entries:
+            position = LogPosition(term, previous.log_index + 1)
+            if payload.digest is None or position.log_index not in self._buffer:
+                item = _BufferedEntry(previous, term, payload, message.commit_index)
+                self._buffer[position.log_index] = item
+            previous = position
+        answers = self._append_buffered(message.previous, previous, message.commit_index, is_voter)
+        for log_index in sorted(self._buffer)[MAX_BUFFERED_ENTRY_COUNT:]:
+            del self._buffer[log_index]
+        return answers
 
-    def receive_chunk(self, chunk: SnapshotChunk, is_voter: bool) -> Ack | SnapshotAck:
+    def retry_references(self, is_voter: bool) -> list[Ack | Reject]:
+        """Rebuild the buffered entries again. Answer only if that changes the buffer."""
+        if not (entry_count := len(self._buffer)):
+            return []
+        first = self._buffer[min(self._buffer)]
+        answers = self._append_buffered(first.previous, first.previous, 0, is_voter)
+        return answers if len(self._buffer) < entry_count else []
+
+    def receive_chunk(
+        self, chunk: SnapshotChunk, is_voter: bool
+    ) -> list[Ack | Reject] | list[SnapshotAck]:
         log = self._log
         if not self._matches(chunk.position):
             if chunk.checksum != self._snapshot_checksum:
                 self._snapshot_checksum, self._snapshot_data = chunk.checksum, b""
             held_count = len(self._snapshot_data)
             if chunk.offset > held_count:
-                return SnapshotAck(log.term, chunk.attempt, held_count, True)
+                return [SnapshotAck(log.term, chunk.attempt, held_count, True)]
             self._snapshot_data += chunk.data[held_count - chunk.offset :]
             if len(self._snapshot_data) < chunk.byte_count:
-                return SnapshotAck(log.term, chunk.attempt, len(self._snapshot_data), False)
+                return [SnapshotAck(log.term, chunk.attempt, len(self._snapshot_data), False)]
             data, self._snapshot_data = self._snapshot_data, b""
             if zlib.crc32(data) != chunk.checksum:
-                return SnapshotAck(log.term, chunk.attempt, 0, True)
+                return [SnapshotAck(log.term, chunk.attempt, 0, True)]
             log.install_snapshot(Snapshot(chunk.position, data))
             self._has_diverged = False
-        log.commit_through(chunk.position.log_index)
-        self._has_matched = True
-        return Ack(log.term, chunk.position.log_index, is_voter)
+        position = chunk.position
+        return self._append_buffered(position, position, position.log_index, is_voter)
+
+    def _append_buffered(
+        self, first: LogPosition, last: LogPosition, commit_index: int, is_voter: bool
+    ) -> list[Ack | Reject]:
+        """Append what continues the log. Acknowledge what matches, and report the first gap.
+
+        `first` and `last` are positions in the leader's log.
+        """
+        log, missing, match_index = self._log, last, -1
+        for log_index in sorted(self._buffer):
+            item = self._buffer[log_index]
+            missing = item.previous
+            if not self._matches(missing):
+                break
+            match_index, position = log_index - 1, LogPosition(item.term, log_index)
+            if not self._matches(position):
+                data = None if self._has_diverged else self._read_data(log_index, item.payload)
+                if data is None:
+                    break
+                if not self._verify_data(data, item.payload):
+                    missing, self._refused_index = position, log_index
+                    del self._buffer[log_index]
+                    break
+                log.append(Entry(log_index, item.term, data))
+            match_index, commit_index = log_index, max(commit_index, item.commit_index)
+            missing = max(position, last)
+            del self._buffer[log_index]
+        if self._matches(first):
+            match_index = max(match_index, first.log_index)
+        answers: list[Ack | Reject] = []
+        if match_index >= 0:
+            log.commit_through(min(commit_index, match_index))
+            self._has_matched = True
+            held_count = 0
+            while match_index + held_count + 1 in self._buffer:
+                held_count += 1
+            answers.append(Ack(log.term, match_index, is_voter, held_count))
+        if not self._matches(missing):
+            hint = log.get_position(max(log.find_match_bound(missing), log.commit_index))
+            needs_data = hint.log_index < self._refused_index
+            answers.append(
+                Reject(log.term, hint, missing.log_index, self._has_diverged, needs_data)
+            )
+        return answers
+
+    def _read_data(self, log_index: int, payload: Payload) -> bytes | None:
+        is_reference = payload.digest is not None
+        return self._rebuild_entry(log_index, payload.data) if is_reference else payload.data
+
+    def _verify_data(self, data: bytes, payload: Payload) -> bool:
+        return payload.digest is None or payload.digest == compute_entry_digest(data)
 
     def _matches(self, position: LogPosition) -> bool:
         """Return whether the log holds `position`, and note a conflict with a committed entry.
@@ -86,8 +185,3 @@ class LogReceiver:
             return not self._has_diverged
         self._has_diverged |= position.log_index <= self._log.commit_index
         return False
-
-    def _reject(self, message: Append) -> Reject:
-        log = self._log
-        hint_index = max(log.find_match_bound(message.previous), log.commit_index)
-        return Reject(log.term, message.attempt, log.get_position(hint_index), self._has_diverged)

@@ -1,25 +1,42 @@
-"""The state of a leader for one term: its streams, the commit rule and check-quorum."""
+"""The state of a leader for one term: its broadcast, the commit rule and check-quorum.
+
+Each new entry is transmitted once, for all followers, also for one that still lacks earlier ones.
+"""
 
 import math
+import sys
 from collections import deque
 from collections.abc import Callable
 
 from gammamesh.consensus import limits
-from gammamesh.consensus.log import RaftLog
+from gammamesh.consensus.log import ENTRY_OVERHEAD_BYTES, RaftLog
 from gammamesh.consensus.messages import (
+    INDEX_TAG_BITS,
     Ack,
+    Append,
     Message,
+    Payload,
+    Probe,
     Reject,
     ShortAck,
+    ShortAppend,
     SnapshotAck,
+    compute_entry_digest,
     expand_index_tag,
+    get_index_tag,
     get_term_tag,
 )
 from gammamesh.consensus.peers import PeerContacts
 from gammamesh.consensus.stream import FollowerStream
-from gammamesh.consensus.types import Entry, Snapshot
+from gammamesh.consensus.types import Delivery, Entry, Snapshot
 from gammamesh.model.errors import ProtocolError
 from gammamesh.model.reading import LogPosition
+
+MAX_SHORT_FORM_LAG = 1 << INDEX_TAG_BITS - 3
+
+GetBacklogBytes = Callable[[int, Delivery], int]
+"""Returns the bytes that the radio will send before a new message to that rank."""
+AddressedMessage = tuple[tuple[int, ...], Message, Delivery]
 
 
 class Leadership:
@@ -35,6 +52,10 @@ class Leadership:
         now: float,
     ) -> None:
         self.streams: dict[int, FollowerStream] = {}
+        self.next_index = log.last.log_index + 1
+        """The first entry that has not been broadcast."""
+        self.heartbeat_deadline = self._elected_at = self._sent_at = now
+        self._references: dict[int, Payload] = {}
         self._log = log
         self._contacts = contacts
         self._size_limits = size_limits
@@ -48,16 +69,19 @@ class Leadership:
         for peer in contacts.times:
             self.reset_stream(peer, now)
         for peer, last in votes.items():
-            self.streams[peer].rewind(last)
+            self.streams[peer].fill_gap(last, log.last.log_index, now)
             self.streams[peer].is_voter = True
         self.propose(b"")
 
     def reset_stream(self, peer_rank: int, now: float) -> None:
         stream = FollowerStream(self._log, self._size_limits, self._make_snapshot, now)
-        self.streams[peer_rank] = stream
+        self.streams[peer_rank], self.heartbeat_deadline = stream, now
 
-    def propose(self, data: bytes) -> None:
-        self._log.append(Entry(self._log.last.log_index + 1, self._log.term, data))
+    def propose(self, data: bytes, reference: bytes | None = None) -> None:
+        log_index = self._log.last.log_index + 1
+        self._log.append(Entry(log_index, self._log.term, data))
+        if reference is not None:
+            self._references[log_index] = Payload(reference, compute_entry_digest(data))
         self._confirmation_deadline = math.inf
 
     def request_entry(self, now: float) -> None:
@@ -65,7 +89,9 @@ class Leadership:
         deadline = now + limits.HEARTBEAT_INTERVAL_S
         self._confirmation_deadline = min(self._confirmation_deadline, deadline)
 
-    def receive_answer(self, peer_rank: int, answer: Ack | ShortAck | Reject | SnapshotAck) -> None:
+    def receive_answer(
+        self, peer_rank: int, answer: Ack | ShortAck | Reject | SnapshotAck, now: float
+    ) -> None:
         """The caller has checked that the term of a long-form `answer` is current."""
         stream, log = self.streams[peer_rank], self._log
         if isinstance(answer, ShortAck):
@@ -73,14 +99,26 @@ class Leadership:
                 return
             answer = Ack(log.term, expand_index_tag(answer.match_tag, stream.match_index), True)
         if isinstance(answer, Reject):
-            stream.receive_reject(answer)
+            stream.receive_reject(answer, now)
         elif isinstance(answer, SnapshotAck):
             stream.receive_snapshot_ack(answer)
         elif answer.match_index > log.last.log_index:
             raise ProtocolError(f"ack of index {answer.match_index} is beyond the log's {log.last}")
         else:
-            stream.receive_ack(answer.match_index, answer.is_voter)
+            stream.receive_ack(answer)
             self._advance_commit()
+
+    def admit_probe(self, peer_rank: int, probe: Probe, now: float) -> bool:
+        """Return whether to answer. Probes are many when the radio is too busy for an entry."""
+        stream = self.streams[peer_rank]
+        poll_id, answered_at = stream.last_probe
+        if (
+            probe.poll_id == poll_id
+            and answered_at < now < answered_at + limits.PROBE_ANSWER_INTERVAL_S
+        ):
+            return False
+        stream.last_probe = probe.poll_id, now
+        return True
 
     def confirm_write(self, now: float) -> None:
         self._disk_time = now
@@ -91,34 +129,101 @@ class Leadership:
         self._track_disk(now)
         if now >= self._confirmation_deadline:
             self.propose(b"")
-        deadline = min(self._confirmation_deadline, now + limits.HEARTBEAT_INTERVAL_S)
+        is_due = self._is_broadcast_due(now)
         for peer, stream in self.streams.items():
             if stream.is_voter:
                 self._voter_times[peer] = self._contacts.times[peer]
-            is_due = stream.has_unsent_data or now >= stream.heartbeat_deadline
-            poll_time = now + limits.BACKLOG_POLL_INTERVAL_S
-            deadline = min(deadline, poll_time if is_due else stream.heartbeat_deadline)
+            is_due |= stream.has_unsent_data
         if not self._has_quorum(now) or self._is_disk_stalled(now):
             return None
-        return deadline
+        deadline = now + limits.BACKLOG_POLL_INTERVAL_S if is_due else self.heartbeat_deadline
+        return min(deadline, self._confirmation_deadline)
 
     def build_messages(
-        self, now: float, get_backlog_bytes: Callable[[int], int]
-    ) -> list[tuple[int, Message]]:
-        """Return at most one message per follower, and none for a link with a backlog."""
-        log = self._log
-        # Until the no-op commits, quick heartbeats make the radio notice a lost frame sooner.
+        self, now: float, peer_ranks: list[int], get_backlog_bytes: GetBacklogBytes
+    ) -> list[AddressedMessage]:
+        """Return at most one broadcast and one repair per follower, unless the radio has a backlog.
+
+        A silent follower gets nothing: it probes until it hears a leader.
+        """
+        max_bytes, live_ranks = self._size_limits.backlog_bytes, []
+        messages: list[AddressedMessage] = []
+        for peer in peer_ranks:
+            stream = self.streams[peer]
+            silent_s = now - max(self._contacts.times[peer], self._elected_at)
+            stream.is_silent = silent_s > limits.PEER_TIMEOUT_S
+            if stream.is_silent:
+                stream.cancel()
+                continue
+            live_ranks.append(peer)
+            if stream.has_unsent_data and get_backlog_bytes(peer, stream.delivery) <= max_bytes:
+                delivery, stream.busy_at = stream.delivery, now
+                if (repair := stream.build_message(self._references)) is not None:
+                    delivery = delivery if isinstance(repair, Append) else Delivery.BULK
+                    stream.has_bulk_repair |= delivery is Delivery.BULK
+                    messages.append(((peer,), repair, delivery))
+            elif stream.has_bulk_repair and get_backlog_bytes(peer, Delivery.BULK) > max_bytes:
+                stream.busy_at = now
+        backlogs = (get_backlog_bytes(peer, Delivery.DATAGRAM) for peer in live_ranks)
+        if self._is_broadcast_due(now) and min(backlogs, default=0) <= max_bytes:
+            message, delivery = self._build_broadcast(live_ranks, now)
+            if live_ranks:
+                messages.append((tuple(live_ranks), message, delivery))
+        return messages
+
+    def _is_broadcast_due(self, now: float) -> bool:
+        return self.next_index <= self._log.last.log_index or now >= self.heartbeat_deadline
+
+    def _find_first_index(self, peer_ranks: list[int]) -> int:
+        """Repeat the entries that no follower is known to have, if they are short.
+
+        That is a round trip sooner than a repair.
+        """
+        held_indexes = [self.streams[peer].held_index for peer in peer_ranks]
+        indexes = range(max([self._log.commit_index, *held_indexes]) + 1, self.next_index)
+        byte_count = sum(len(self._get_payload(index).data) for index in indexes)
+        is_short = byte_count + len(indexes) <= self._size_limits.datagram_bytes // 4
+        return min(indexes.start, self.next_index) if is_short else self.next_index
+
+    def _get_payload(self, log_index: int) -> Payload:
+        return self._references.get(log_index) or Payload(
+            self._log.read_entries(log_index, 0)[0].data
+        )
+
+    def _build_broadcast(self, peer_ranks: list[int], now: float) -> tuple[Message, Delivery]:
+        """Return the next new entries, or else a heartbeat."""
+        log, max_bytes = self._log, self._size_limits.datagram_bytes
+        follows_pause = now >= self._sent_at + limits.REPEAT_AFTER_S
+        first_index = self._find_first_index(peer_ranks) if follows_pause else self.next_index
+        # Until the no-op commits, quick heartbeats make a follower report a lost frame sooner.
         is_established = log.get_position(log.commit_index).term == log.term
         interval_s = limits.HEARTBEAT_INTERVAL_S if is_established else limits.RETRY_INTERVAL_S
-        messages: list[tuple[int, Message]] = []
-        for peer, stream in self.streams.items():
-            if self._contacts.is_silent(peer, now):
-                stream.skip_to_end()
-            if stream.has_unsent_data or now >= stream.heartbeat_deadline:
-                stream.heartbeat_deadline = now + interval_s
-                if get_backlog_bytes(peer) <= self._size_limits.backlog_bytes:
-                    messages.append((peer, stream.build_message()))
-        return messages
+        self.heartbeat_deadline, self._sent_at = now + interval_s, now
+        previous = log.get_position(max(first_index - 1, log.base.log_index))
+        entries: list[tuple[int, Payload]] = []
+        byte_count = 0
+        for log_index, term, _ in log.read_entries(previous.log_index + 1, sys.maxsize):
+            payload = self._get_payload(log_index)
+            if log_index > self.next_index and byte_count + len(payload.data) > max_bytes:
+                break
+            entries.append((term, payload))
+            byte_count += len(payload.data) + ENTRY_OVERHEAD_BYTES
+        self.next_index = previous.log_index + 1 + len(entries)
+        self._references = {
+            log_index: payload
+            for log_index, payload in self._references.items()
+            if log_index >= self.next_index - limits.KEPT_REFERENCE_COUNT
+        }
+        is_long = byte_count > max_bytes + ENTRY_OVERHEAD_BYTES
+        delivery = Delivery.RELIABLE if is_long else Delivery.DATAGRAM
+        if previous.term == log.term and all(
+            stream.is_synchronized and self.next_index - stream.match_index < MAX_SHORT_FORM_LAG
+            for stream in map(self.streams.__getitem__, peer_ranks)
+        ):
+            tags = get_term_tag(log.term), get_index_tag(previous.log_index)
+            payloads = tuple(payload for _, payload in entries)
+            return ShortAppend(*tags, log.commit_index - previous.log_index, payloads), delivery
+        return Append(log.term, previous, log.commit_index, tuple(entries)), delivery
 
     def _track_disk(self, now: float) -> None:
         log = self._log

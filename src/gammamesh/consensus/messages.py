@@ -1,9 +1,12 @@
 """Consensus messages and their wire form.
 
-In steady state a link carries one `ShortAppend` (3 B of header) and one `ShortAck` (3 B) a second.
-They hold only the low bits of the term and index, so a leader uses them only after the follower
-has acknowledged a full `Append` of the same term in the same link session.
+In steady state the leader sends one `ShortAppend` (3 B of header) a second, and each follower one
+`ShortAck` (3 B). They hold only the low bits of the term and index, so a leader uses them only
+after each follower has acknowledged a full `Append` of the same term in the same link session.
 """
+
+from hashlib import blake2s
+from typing import NamedTuple
 
 from msgspec import Struct
 
@@ -20,13 +23,22 @@ from gammamesh.protocol.codec.bits import BitReader, BitWriter
 
 TERM_TAG_BITS = 4
 INDEX_TAG_BITS = 12
+DIGEST_BYTES = 6
 
 _SHORT_APPEND, _SHORT_ACK, _LONG_FORM, _GENERATIONS_PREFIX = range(4)
 _FORM_BITS = 2
 _KIND_BITS = 4
 
-TermEntries = tuple[tuple[int, bytes], ...]
-"""Consecutive entries as (term, data)."""
+
+class Payload(NamedTuple):
+    """An entry's data or, with its `digest`, a reference from which a follower can rebuild that."""
+
+    data: bytes
+    digest: int | None = None
+
+
+TermEntries = tuple[tuple[int, Payload], ...]
+"""Consecutive entries as (term, payload)."""
 
 
 class Probe(Struct, frozen=True):
@@ -62,34 +74,42 @@ class Vote(Struct, frozen=True):
 
 
 class Append(Struct, frozen=True):
-    """`attempt` rises whenever the leader rewinds, so that it can ignore obsolete rejections."""
-
     term: int
-    attempt: int
     previous: LogPosition
     commit_index: int
     entries: TermEntries
 
 
 class Ack(Struct, frozen=True):
-    """The sender's durable log matches through `match_index`. Counts only if `is_voter`."""
+    """The sender's durable log matches through `match_index`. Counts only if `is_voter`.
+
+    It has received `held_count` further entries, and waits for what it needs to rebuild the first.
+    """
 
     term: int
     match_index: int
     is_voter: bool
+    held_count: int = 0
 
 
 class Reject(Struct, frozen=True):
-    """`hint` is the sender's last entry that may match. `attempt` is 0 for a `ShortAppend`."""
+    """The sender lacks the entries after `hint`, its last that may match, through `last_index`.
+
+    With `needs_data`, it has failed to rebuild one of them from its reference.
+    """
 
     term: int
-    attempt: int
     hint: LogPosition
+    last_index: int
     needs_snapshot: bool
+    needs_data: bool = False
 
 
 class SnapshotChunk(Struct, frozen=True):
-    """`checksum` is the CRC-32 of all `byte_count` bytes, and identifies the transfer."""
+    """`checksum` is the CRC-32 of all `byte_count` bytes, and identifies the transfer.
+
+    `attempt` rises whenever the leader rewinds, so that it can ignore obsolete answers.
+    """
 
     term: int
     attempt: int
@@ -115,7 +135,7 @@ class ShortAppend(Struct, frozen=True):
     term_tag: int
     previous_tag: int
     commit_offset: int
-    payloads: tuple[bytes, ...]
+    payloads: tuple[Payload, ...]
 
 
 class ShortAck(Struct, frozen=True):
@@ -127,6 +147,10 @@ class ShortAck(Struct, frozen=True):
 
 TermMessage = VoteRequest | Vote | Append | Ack | Reject | SnapshotChunk | SnapshotAck
 Message = Probe | Status | TermMessage | ShortAppend | ShortAck
+
+
+def compute_entry_digest(data: bytes) -> int:
+    return int.from_bytes(blake2s(data, digest_size=DIGEST_BYTES).digest())
 
 
 def get_term_tag(term: int) -> int:
@@ -141,6 +165,12 @@ def expand_index_tag(tag: int, reference_index: int) -> int:
     """Return the index with the low bits `tag` that is nearest to `reference_index`."""
     half_range = 1 << INDEX_TAG_BITS - 1
     return reference_index + get_index_tag(tag - reference_index + half_range) - half_range
+
+
+def shorten_answer(answer: Ack | Reject) -> Ack | ShortAck | Reject:
+    if isinstance(answer, Ack) and answer.is_voter and not answer.held_count:
+        return ShortAck(get_term_tag(answer.term), get_index_tag(answer.match_index))
+    return answer
 
 
 def validate_terms(message: TermMessage, sender_rank: int, replica_count: int) -> None:
@@ -167,6 +197,7 @@ _LONG_TYPES: tuple[type[Message], ...] = (
     SnapshotAck,
 )
 _LONG_CODECS = [build_codec(kind) for kind in _LONG_TYPES]
+_DIGEST_CODEC = build_codec(int | None)
 _SHORT_ACK_CODEC = BitCodec(
     lambda writer, ack: writer.write_bits(
         ack.term_tag << INDEX_TAG_BITS | ack.match_tag, TERM_TAG_BITS + INDEX_TAG_BITS
@@ -183,9 +214,11 @@ def encode_message(message: Message) -> bytes:
         writer.write_bits(message.previous_tag, INDEX_TAG_BITS)
         writer.write_signed(message.commit_offset)
         writer.write_unsigned(len(message.payloads))
-        for payload in message.payloads[:-1]:
-            writer.write_unsigned(len(payload), 7)
-        return writer.to_bytes() + b"".join(message.payloads)
+        for _, digest in message.payloads:
+            _DIGEST_CODEC.write(writer, digest)
+        for data, _ in message.payloads[:-1]:
+            writer.write_unsigned(len(data), 7)
+        return writer.to_bytes() + b"".join(data for data, _ in message.payloads)
     if isinstance(message, ShortAck):
         writer.write_bits(_SHORT_ACK, _FORM_BITS)
         _SHORT_ACK_CODEC.write(writer, message)
@@ -202,6 +235,7 @@ def _decode_short_append(reader: BitReader, payload: bytes) -> ShortAppend:
     previous_tag = reader.read_bits(INDEX_TAG_BITS)
     commit_offset = reader.read_signed()
     entry_count = reader.read_unsigned()
+    digests = [_DIGEST_CODEC.read(reader) for _ in range(entry_count)]
     lengths = [reader.read_unsigned(7) for _ in range(entry_count - 1)]
     offset = len(payload) - reader.remaining_bit_count // 8
     payloads = []
@@ -212,7 +246,9 @@ def _decode_short_append(reader: BitReader, payload: bytes) -> ShortAppend:
         raise ProtocolError(f"append of {len(payload)} bytes does not hold {entry_count} entries")
     if entry_count:
         payloads.append(payload[offset:])
-    return ShortAppend(term_tag, previous_tag, commit_offset, tuple(payloads))
+    return ShortAppend(
+        term_tag, previous_tag, commit_offset, tuple(map(Payload, payloads, digests))
+    )
 
 
 def decode_message(payload: bytes) -> Message:

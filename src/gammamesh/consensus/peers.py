@@ -65,9 +65,14 @@ class Outbox:
     def discard(self, peer_rank: int) -> None:
         self._items = [item for item in self._items if item[1] != peer_rank]
 
-    def take(self) -> list[tuple[int, Message]]:
+    def take(self, peer_ranks: list[int]) -> list[tuple[tuple[int, ...], Message]]:
+        """Return each message that is ready once, with those of `peer_ranks` that it is for."""
         if not self._items:
             return []
         confirmed_count, items = self._log.confirmed_write_count, self._items
         self._items = [item for item in items if item[0] > confirmed_count]
-        return [(peer, message) for barrier, peer, message in items if barrier <= confirmed_count]
+        recipients: dict[Message, dict[int, None]] = {}
+        for barrier, peer, message in items:
+            if barrier <= confirmed_count and peer in peer_ranks:
+                recipients.setdefault(message, {})[peer] = None
+        return [(tuple(peers), message) for message, peers in recipients.items()]

@@ -1,25 +1,18 @@
-"""The pipelined stream of entries and snapshot chunks from a leader to one follower."""
+"""What a leader knows of one follower, and the entries or snapshot that it sends to that one alone.
+
+New entries go to all followers at once (see `leader`). A stream only fills the gaps that its
+follower reports.
+"""
 
 import zlib
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from dataclasses import dataclass
 
-from gammamesh.consensus.limits import SizeLimits
+from gammamesh.consensus.limits import REPAIR_TIMEOUT_S, SizeLimits
 from gammamesh.consensus.log import RaftLog
-from gammamesh.consensus.messages import (
-    INDEX_TAG_BITS,
-    Append,
-    Reject,
-    ShortAppend,
-    SnapshotAck,
-    SnapshotChunk,
-    get_index_tag,
-    get_term_tag,
-)
-from gammamesh.consensus.types import Snapshot
+from gammamesh.consensus.messages import Ack, Append, Payload, Reject, SnapshotAck, SnapshotChunk
+from gammamesh.consensus.types import Delivery, Snapshot
 from gammamesh.model.reading import LogPosition
-
-MAX_SHORT_FORM_LAG = 1 << INDEX_TAG_BITS - 3
 
 SNAPSHOT_COST_FACTOR = 1.5
 """Entries also fill the follower's archive and detection window, so they may cost this much more.
@@ -37,7 +30,7 @@ class SnapshotTransfer:
 
 
 class FollowerStream:
-    """Sends optimistically from `next_index`, and rewinds to the hint of a rejection."""
+    """`is_synchronized` while the follower's last answer showed no gap."""
 
     def __init__(
         self,
@@ -48,91 +41,120 @@ class FollowerStream:
     ) -> None:
         self.match_index = 0
         self.is_voter = False
-        self.heartbeat_deadline = now
+        self.held_index = 0
+        """The follower has lately reported that it has received the entries through this one."""
+        self.is_synchronized = self.is_silent = False
+        self.has_bulk_repair = False
+        self.last_probe = -1, now
+        """The poll id of the last probe that was answered, and when."""
+        self.busy_at = now
+        """When the stream or the radio last held unsent data for the follower."""
         self._log = log
         self._size_limits = size_limits
         self._make_snapshot = make_snapshot
-        self._next_index = log.last.log_index + 1
+        self._first_index, self._next_index, self._last_index = 1, 1, 0
+        """The gap that is being filled, and its first unsent entry."""
+        self._needs_data = False
         self._attempt = 1
-        self._is_synchronized = False
         self._transfer: SnapshotTransfer | None = None
         self._snapshot_threshold_bytes: float = size_limits.log_catch_up_bytes
 
     @property
     def has_unsent_data(self) -> bool:
-        transfer = self._transfer
-        is_sending_snapshot = transfer is not None and transfer.next_offset is not None
-        return is_sending_snapshot or self._next_index <= self._log.last.log_index
+        if self._transfer is not None:
+            return self._transfer.next_offset is not None
+        return self._next_index <= self._last_index
 
-    def rewind(self, hint: LogPosition) -> None:
-        """Continue after the last entry that can match a log that holds `hint`."""
+    @property
+    def delivery(self) -> Delivery:
+        """A gap is urgent if one message fills it."""
+        log, previous_index = self._log, self._next_index - 1
+        if self._transfer is not None or previous_index < log.base.log_index:
+            return Delivery.BULK
+        byte_count = log.count_bytes(previous_index, max(previous_index, self._last_index - 1))
+        return Delivery.BULK if byte_count > self._size_limits.message_bytes else Delivery.RELIABLE
+
+    def fill_gap(self, hint: LogPosition, last_index: int, now: float) -> None:
+        """Send through `last_index`, from after what can match a log that holds `hint`."""
         bound = self._log.find_match_bound(hint)
         if bound == self._log.base.log_index and hint.term < self._log.base.term:
             bound -= 1
-        self._next_index = max(bound, self.match_index) + 1
+        self._first_index = self._next_index = max(bound, self.match_index) + 1
+        self._last_index, self.busy_at = min(last_index, self._log.last.log_index), now
+        self.has_bulk_repair = False
 
-    def skip_to_end(self) -> None:
-        """Send only heartbeats to a silent follower. It will reject one when it returns."""
-        self._next_index = self._log.last.log_index + 1
-        self._is_synchronized = False
-        self._transfer = None
+    def cancel(self) -> None:
+        """Send nothing more until the follower reports a gap again."""
+        self._first_index, self._next_index, self._last_index = 1, 1, 0
+        self.is_synchronized, self._transfer = False, None
 
-    def receive_ack(self, match_index: int, is_voter: bool) -> None:
-        self.is_voter |= is_voter
+    def receive_ack(self, ack: Ack) -> None:
+        match_index = ack.match_index
+        self.is_voter |= ack.is_voter
         self.match_index = max(self.match_index, match_index)
-        self._next_index = max(self._next_index, match_index + 1)
-        self._is_synchronized = True
-        if self._transfer and match_index >= self._transfer.snapshot.position.log_index:
-            self._transfer = None
+        self.held_index = max(self.match_index, match_index + ack.held_count)
+        self.is_synchronized = True
+        self._skip_through(match_index)
 
-    def receive_reject(self, reject: Reject) -> None:
-        if reject.attempt != self._attempt and not (reject.attempt == 0 and self._is_synchronized):
-            return
-        self._start_attempt()
+    def receive_reject(self, reject: Reject, now: float) -> None:
+        """A follower repeats its gap for each append, also while the repair is under way."""
+        self.is_synchronized = False
+        is_known = reject.hint >= self._log.base and self._log.contains(reject.hint)
+        if is_known and not reject.needs_snapshot:
+            self._skip_through(reject.hint.log_index)  # Its acknowledgement may have been lost.
+        is_overdue = not self.has_unsent_data and now > self.busy_at + REPAIR_TIMEOUT_S
         if self._transfer is not None:
-            self._resume_transfer(self._transfer, self._transfer.acknowledged_offset)
+            if is_overdue:
+                self._resume_transfer(self._transfer, self._transfer.acknowledged_offset)
         elif reject.needs_snapshot:
-            self._send_snapshot()
-        else:
-            self.rewind(reject.hint)
+            self._start_transfer(self._request_snapshot())
+        elif (
+            is_overdue
+            or reject.needs_data > self._needs_data
+            or self._first_index > self._last_index
+            or (self.match_index < reject.last_index < self._first_index)
+        ):
+            self.fill_gap(reject.hint, reject.last_index, now)
+            self._needs_data = reject.needs_data
 
     def receive_snapshot_ack(self, ack: SnapshotAck) -> None:
         if self._transfer is not None and ack.attempt == self._attempt:
             self._transfer.acknowledged_offset = ack.offset
             if ack.has_gap:
-                self._start_attempt()
                 self._resume_transfer(self._transfer, ack.offset)
 
-    def build_message(self) -> Append | ShortAppend | SnapshotChunk:
-        """Return the next snapshot chunk or entries, or else a heartbeat."""
-        if self._transfer is None or self._transfer.next_offset is None:
+    def build_message(self, references: Mapping[int, Payload]) -> Append | SnapshotChunk | None:
+        """Return the next snapshot chunk or entries. Requires `has_unsent_data`."""
+        if self._transfer is None:
             self._choose_snapshot_or_log()
-        if self._transfer is not None and self._transfer.next_offset is not None:
-            return self._build_chunk(self._transfer, self._transfer.next_offset)
+        if self._transfer is not None:
+            return self._build_chunk(self._transfer, self._transfer.next_offset or 0)
+        if not self.has_unsent_data:
+            return None
         log = self._log
         previous = log.get_position(self._next_index - 1)
         entries = log.read_entries(self._next_index, self._size_limits.message_bytes)
+        del entries[self._last_index - previous.log_index :]
         self._next_index += len(entries)
-        if (
-            self._is_synchronized
-            and previous.term == log.term
-            and self._next_index - self.match_index < MAX_SHORT_FORM_LAG
-        ):
-            return ShortAppend(
-                get_term_tag(log.term),
-                get_index_tag(previous.log_index),
-                log.commit_index - previous.log_index,
-                tuple(entry.data for entry in entries),
-            )
-        term_entries = tuple((entry.term, entry.data) for entry in entries)
-        return Append(log.term, self._attempt, previous, log.commit_index, term_entries)
+        references = {} if self._needs_data else references
+        payloads = tuple(
+            (term, references.get(index) or Payload(data)) for index, term, data in entries
+        )
+        return Append(log.term, previous, log.commit_index, payloads)
+
+    def _skip_through(self, log_index: int) -> None:
+        """Note that the follower no longer lacks the entries through `log_index`."""
+        self._first_index = max(self._first_index, log_index + 1)
+        self._next_index = max(self._next_index, log_index + 1)
+        if self._transfer and log_index >= self._transfer.snapshot.position.log_index:
+            self._transfer = None
 
     def _choose_snapshot_or_log(self) -> None:
         log, previous_index = self._log, self._next_index - 1
         if previous_index < log.base.log_index:
-            self._send_snapshot()
-        elif previous_index < log.applied_index:
-            missing_bytes = log.count_bytes(previous_index, log.applied_index)
+            self._start_transfer(self._request_snapshot())
+        elif previous_index < (last_index := min(log.applied_index, self._last_index)):
+            missing_bytes = log.count_bytes(previous_index, last_index)
             if missing_bytes > self._snapshot_threshold_bytes and (
                 snapshot := self._request_snapshot()
             ):
@@ -147,25 +169,16 @@ class FollowerStream:
         snapshot = self._make_snapshot()
         return snapshot if snapshot and snapshot.position >= self._log.base else None
 
-    def _send_snapshot(self) -> None:
-        """Until there is one, send a heartbeat, whose rejection leads here again."""
-        if snapshot := self._request_snapshot():
-            self._start_transfer(snapshot)
-        else:
-            self.skip_to_end()
-
-    def _start_attempt(self) -> None:
-        self._attempt += 1
-        self._is_synchronized = False
-
-    def _start_transfer(self, snapshot: Snapshot) -> None:
-        self._start_attempt()
-        self._transfer = SnapshotTransfer(snapshot)
-        self._resume_transfer(self._transfer, 0)
+    def _start_transfer(self, snapshot: Snapshot | None) -> None:
+        """Until there is a snapshot, each rejection leads here again."""
+        self.cancel()
+        if snapshot is not None:
+            self._transfer = SnapshotTransfer(snapshot)
+            self._resume_transfer(self._transfer, 0)
 
     def _resume_transfer(self, transfer: SnapshotTransfer, offset: int) -> None:
+        self._attempt += 1
         transfer.next_offset = min(offset, len(transfer.snapshot.data))
-        self._next_index = transfer.snapshot.position.log_index + 1
 
     def _build_chunk(self, transfer: SnapshotTransfer, offset: int) -> SnapshotChunk:
         position, data = transfer.snapshot

@@ -1,5 +1,6 @@
 """The values that consensus exchanges with storage and with the replicated state machine."""
 
+from enum import Enum, auto
 from typing import NamedTuple
 
 from gammamesh.model.reading import LOG_START, LogPosition
@@ -72,15 +73,23 @@ class LogGap(NamedTuple):
     is_first_start: bool
 
 
+class Delivery(Enum):
+    """How the radio should send a message. Safety never depends on that, only efficiency."""
+
+    DATAGRAM = auto()
+    """Urgent, and sent once: a timer or the next entry repeats it."""
+    RELIABLE = auto()
+    """Urgent, and repeated by the radio: a short repair, or an entry that spans several frames."""
+    BULK = auto()
+    """Reliable, in idle air time."""
+
+
 class Outgoing(NamedTuple):
-    """A message to a peer. Safety never depends on `is_reliable`, only efficiency.
+    """A message that is transmitted once, for all of `peer_ranks`."""
 
-    Election messages are repeated on a timer, and would only pile up on a reliable stream.
-    """
-
-    peer_rank: int
+    peer_ranks: tuple[int, ...]
     payload: bytes
-    is_reliable: bool
+    delivery: Delivery
 
 
 def create_empty_state() -> StoredState:

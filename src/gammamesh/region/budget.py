@@ -19,29 +19,45 @@ class ReadingBudget:
     ) -> None:
         self.pending = pending
         self.link_bytes_per_s = link_bytes_per_s
-        self._detector_count = detector_count
+        self.detector_count = detector_count
         self._bytes_per_reading = INITIAL_BYTES_PER_READING
+        self._bytes_per_backfill_reading = 2 * INITIAL_BYTES_PER_READING
+        """Single old readings take several times as much as long runs."""
 
     def take_fresh(self, time_s: int, link_fraction: float) -> PackedReadings:
         """Never take less than a second: part of one shows a strong source at a wrong position."""
         limit = self._get_limit(link_fraction)
         # The backlog shrinks by what an entry holds beyond one second.
-        spare_count = limit - self._detector_count
+        spare_count = limit - self.detector_count
         is_overloaded = self.pending.count_fresh(time_s) - limit > FRESH_AGE_S * spare_count
         return self.pending.take_fresh(
-            time_s, max(limit, self._detector_count), is_overloaded=is_overloaded
+            time_s, max(limit, self.detector_count), is_overloaded=is_overloaded
         )
 
     def take_backfill(
         self, time_s: int, link_fraction: float, fresh: PackedReadings
     ) -> PackedReadings:
         """Take what fits beside `fresh`."""
-        limit = self._get_limit(link_fraction) - fresh.shape[1]
-        return self.pending.take_backfill(time_s, max(limit, MIN_BACKFILL_COUNT))
+        free_bytes = (
+            link_fraction * self.link_bytes_per_s - fresh.shape[1] * self._bytes_per_reading
+        )
+        limit = min(
+            free_bytes / self._bytes_per_backfill_reading, MAX_READING_COUNT - fresh.shape[1]
+        )
+        return self.pending.take_backfill(time_s, max(int(limit), MIN_BACKFILL_COUNT))
 
-    def record_size(self, data: bytes, readings: PackedReadings) -> None:
-        if (reading_count := readings.shape[1]) >= MIN_SAMPLE_READING_COUNT:
-            self._bytes_per_reading += (len(data) / reading_count - self._bytes_per_reading) / 2
+    def record_size(self, byte_count: float, fresh_count: int, backfill_count: int = 0) -> None:
+        """Note what a message with that many readings takes on the radio."""
+        expected_bytes = (
+            fresh_count * self._bytes_per_reading
+            + backfill_count * self._bytes_per_backfill_reading
+        )
+        if fresh_count + backfill_count >= MIN_SAMPLE_READING_COUNT:
+            # Each rate takes a part of the error, in proportion to its part of the estimate.
+            fresh_share = fresh_count * self._bytes_per_reading / expected_bytes
+            error = (byte_count / expected_bytes - 1) / 2
+            self._bytes_per_reading *= 1 + error * fresh_share
+            self._bytes_per_backfill_reading *= 1 + error * (1 - fresh_share)
 
     def _get_limit(self, link_fraction: float) -> int:
         count = int(link_fraction * self.link_bytes_per_s / self._bytes_per_reading)

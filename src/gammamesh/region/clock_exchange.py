@@ -91,7 +91,8 @@ class ClockExchange:
 
     def _send(self, rank: int, message: ClockRequest | ClockReply, now: float) -> bool:
         address = self._peer_addresses[rank]
-        if self._radio.get_backlog_bytes(address, Priority.CONTROL) > MAX_BACKLOG_BYTES:
+        backlog_bytes = self._radio.get_backlog_bytes(address, Priority.CONTROL)
+        if backlog_bytes > MAX_BACKLOG_BYTES or not self._radio.has_session(address):
             return False
         payload = messages.CLOCK + msgspec.msgpack.encode(message)
         return self._radio.send(address, payload, Priority.CONTROL, now)

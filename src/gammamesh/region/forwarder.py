@@ -1,17 +1,38 @@
-"""A follower's half of ingest: sends its detectors' readings to the leader."""
+"""A follower's half of ingest: sends its detectors' readings to the leader.
+
+It streams all of them if the leader cannot hear them. Otherwise it sends only what the log lacks.
+"""
 
 import math
+from collections import deque
 
-from gammamesh.protocol.codec.reading_codec import encode_block
+import numpy as np
+
+from gammamesh.protocol.codec.packed import (
+    NO_KEYS,
+    PackedReadings,
+    drop_duplicates,
+    join_readings,
+    pack_floors,
+)
 from gammamesh.protocol.link.port import Priority, Radio
 from gammamesh.region import messages
 from gammamesh.region.budget import ReadingBudget
 from gammamesh.region.forward_stream import Forward, ForwardEncoder
+from gammamesh.region.ledger import Ledger
+from gammamesh.region.pending import MAX_HELD_COUNT
+from gammamesh.region.recent_codec import RecentBlock, encode_recent
 
 FRESH_LINK_FRACTION = 0.7
 BACKFILL_LINK_FRACTION = 0.45
 STREAM_DURATION_S = 300.0
 """Starting a new stream bounds the holes that its ledgers collect."""
+BACKFILL_TIMEOUT_S = 5.0
+"""A leader that has heard an old reading has usually logged it by then."""
+UNLOGGED_BACKFILL_COUNT, MAX_UNLOGGED_COUNT = 80, 200
+BACKUP_DELAY_S = 2
+ACK_DELAY_S = 0.1
+"""Unlogged readings wait this long for the frame that acknowledges the entry."""
 
 
 class Forwarder:
@@ -20,10 +41,15 @@ class Forwarder:
         self._budget = budget
         self._encoder = ForwardEncoder()
         self._stream_ends_at = -math.inf
+        self._reading_total = 0
+        self._sent_keys = NO_KEYS
+        """Those forwarded after the last entry, which may have been too late for this one."""
+        self._waiting_backfill: deque[tuple[float, PackedReadings]] = deque()
 
     def end_stream(self) -> None:
         """Call when the leader or the session with it changes."""
         self._stream_ends_at = -math.inf
+        self._waiting_backfill.clear()
 
     def forward(self, leader: int, time_s: int, now: float) -> None:
         radio, budget = self._radio, self._budget
@@ -34,10 +60,55 @@ class Forwarder:
             self._encoder, self._stream_ends_at = ForwardEncoder(), now + STREAM_DURATION_S
         fresh = budget.take_fresh(time_s, FRESH_LINK_FRACTION)
         data = self._encoder.encode(Forward(time_s, fresh, budget.pending.take_floors(time_s)))
-        budget.record_size(data, fresh)
+        budget.record_size(len(data), fresh.shape[1])
         radio.send(leader, messages.FORWARD + data, Priority.FRESH, now, reliable=True)
         if budget.pending.has_backfill and backlog_bytes == 0:
             backfill = budget.take_backfill(time_s, BACKFILL_LINK_FRACTION, fresh)
             if backfill.size:
-                payload = messages.BACKFILL + encode_block(backfill)
-                radio.send(leader, payload, Priority.BACKFILL, now, reliable=True)
+                self._send_backfill(leader, time_s, backfill, now)
+
+    def forward_unlogged(self, leader: int, tail: Ledger, is_backup: bool, now: float) -> None:
+        """Send the fresh readings that `tail`, the ledger at the end of the log, lacks.
+
+        Call after each reading entry, which also repeats a lost message. A follower that
+        `is_backup` leaves the first attempts to another.
+        """
+        radio, budget, pending = self._radio, self._budget, self._budget.pending
+        logged_count = tail.reading_total - self._reading_total
+        self._reading_total = tail.reading_total
+        fresh = pending.list_unlogged(tail, tail.time_s - BACKUP_DELAY_S * is_backup)
+        fresh, self._sent_keys = fresh[:, ~np.isin(fresh[0], self._sent_keys)], NO_KEYS
+        # Many readings that a full entry lacks are waiting at the leader too.
+        has_backlog = budget.detector_count <= min(logged_count / 2, fresh.shape[1])
+        if has_backlog or radio.get_backlog_bytes(leader, Priority.FRESH):
+            return
+        if (floors := pack_floors(pending.take_floors(tail.time_s))).size or fresh.size:
+            block = RecentBlock(tail.time_s, fresh[:, -MAX_UNLOGGED_COUNT:], floors)
+            self._sent_keys = block.readings[0]
+            payload, is_reliable = messages.UNLOGGED + encode_recent(block), floors.size > 0
+            radio.send(
+                leader, payload, Priority.FRESH, now, reliable=is_reliable, delay_s=ACK_DELAY_S
+            )
+        if pending.has_backfill:
+            self._waiting_backfill.append((now, pending.take_backfill(tail.time_s, MAX_HELD_COUNT)))
+        if not radio.get_backlog_bytes(leader, Priority.BACKFILL):
+            self._forward_overdue_backfill(leader, tail, now)
+
+    def _forward_overdue_backfill(self, leader: int, tail: Ledger, now: float) -> None:
+        waiting, blocks, free_count = self._waiting_backfill, [], UNLOGGED_BACKFILL_COUNT
+        while waiting and free_count and now >= waiting[0][0] + BACKFILL_TIMEOUT_S:
+            heard_at, readings = waiting.popleft()
+            readings = tail.select_awaited(readings)
+            if readings.shape[1] > free_count:
+                waiting.appendleft((heard_at, readings[:, free_count:].copy()))
+            blocks.append(readings[:, :free_count])
+            free_count -= blocks[-1].shape[1]
+        if free_count < UNLOGGED_BACKFILL_COUNT:
+            readings = drop_duplicates(join_readings(blocks))
+            self._send_backfill(leader, tail.time_s, readings, now)
+
+    def _send_backfill(
+        self, leader: int, time_s: int, readings: PackedReadings, now: float
+    ) -> None:
+        payload = messages.UNLOGGED + encode_recent(RecentBlock(time_s, readings))
+        self._radio.send(leader, payload, Priority.BACKFILL, now, reliable=True)

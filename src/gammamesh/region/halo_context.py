@@ -12,6 +12,8 @@ from gammamesh.protocol.codec.decision_codec import (
 from gammamesh.protocol.codec.halo_messages import EncodedContext
 from gammamesh.region.timeline import shift_sources
 
+EMPTY_CONTEXT = EncodedContext([], [], encode_sources(()))
+
 
 def encode_context(context: NeighborContext, correction_s: int) -> EncodedContext:
     context = _shift_context(context, -correction_s)

@@ -1,26 +1,28 @@
 """Moves each second's readings from the mesh into the log.
 
-A follower forwards a second once its mesh links have reported it. The leader appends one entry a
-second, once its own links and its followers have. Deadlines bound both waits; what misses one goes
-with the next second.
+A follower with detectors that the leader cannot hear forwards a second once they have reported it.
+The leader appends one entry a second, once its own links and such followers have. Deadlines bound
+both waits; what misses one goes with the next second. Other followers forward what an entry lacks.
 """
 
 import math
 from collections import defaultdict
 
 from gammamesh.consensus.node import RaftNode
-from gammamesh.model.reading import MAX_FUTURE_S, Reading
-from gammamesh.protocol.codec.packed import pack_readings
-from gammamesh.protocol.codec.reading_codec import decode_block
+from gammamesh.model.reading import MAX_FUTURE_S
+from gammamesh.protocol.codec.packed import unpack_floors
 from gammamesh.protocol.mesh.gateway import MeshGateway, Uplink
 from gammamesh.region.appender import Appender
 from gammamesh.region.forward_stream import ForwardDecoder
 from gammamesh.region.forwarder import Forwarder
+from gammamesh.region.log_tail import LogTail
 from gammamesh.region.pending import PendingReadings
+from gammamesh.region.recent_codec import decode_recent
 from gammamesh.region.state import AppliedState
 
 FORWARD_DEADLINE_S = 0.6
-APPEND_DEADLINE_S = 0.97
+APPEND_DEADLINE_S = 0.8
+FORWARDED_APPEND_DEADLINE_S = 0.97
 FOLLOWER_TIMEOUT_S = 2.5
 REQUEUE_INTERVAL_S = 30.0
 OVERDUE_AGE_S = 20
@@ -42,6 +44,7 @@ class Ingest:
         pending: PendingReadings,
         forwarder: Forwarder,
         appender: Appender,
+        log_tail: LogTail,
     ) -> None:
         self._peer_addresses = peer_addresses
         self._raft = raft
@@ -50,7 +53,9 @@ class Ingest:
         self._pending = pending
         self._forwarder = forwarder
         self._appender = appender
-        self._received: list[Reading] = []
+        self._log_tail = log_tail
+        self._forwarded_s = -1
+        """The time of the last entry whose missing readings have been forwarded."""
         self._decoders: dict[int, ForwardDecoder] = defaultdict(ForwardDecoder)
         self._forwards: dict[int, tuple[int, float]] = {}
         """Each follower's newest completed second, and when it arrived."""
@@ -62,7 +67,7 @@ class Ingest:
 
     def receive_uplink(self, uplink: Uplink, log_time: float) -> None:
         """Mesh frames are many and small, so their readings are checked together, once a second."""
-        self._received += uplink.readings
+        self._pending.arrivals += uplink.readings
         if uplink.floors:
             self._pending.add_floors(
                 uplink.floors, self._state.ledger, int(log_time) + MAX_FUTURE_S
@@ -78,9 +83,25 @@ class Ingest:
             self._pending.add_readings(forward.readings, ledger, newest_s)
             self._pending.add_floors(forward.floors, ledger, newest_s)
 
-    def receive_backfill(self, payload: bytes, log_time: float | None) -> None:
+    def receive_unlogged(self, payload: bytes, log_time: float | None) -> None:
+        _, readings, floors = decode_recent(payload)
         if log_time is not None:
-            self._pending.add_readings(decode_block(payload), self._state.ledger, int(log_time))
+            newest_s, ledger = int(log_time) + MAX_FUTURE_S, self._state.ledger
+            self._pending.add_readings(readings, ledger, newest_s)
+            self._pending.add_floors(unpack_floors(floors), ledger, newest_s)
+
+    def forward_unlogged(self, is_backup: bool, now: float) -> None:
+        """Forward what the last entry lacks, unless that has been done."""
+        raft, leader_rank = self._raft, self._raft.leader_rank
+        if leader_rank is None or raft.is_leader or self._is_streaming():
+            return
+        if raft.is_caught_up and not raft.receiver.is_waiting:
+            tail = self._log_tail.get_ledger(raft.log, raft.last_position.log_index)
+            if tail is not None and tail.time_s != self._forwarded_s:
+                self._forwarded_s = tail.time_s
+                self._forwarder.forward_unlogged(
+                    self._peer_addresses[leader_rank], tail, is_backup, now
+                )
 
     def handle_session(self, rank: int) -> None:
         """A new session with the leader means that forwarded readings may have been lost."""
@@ -98,7 +119,9 @@ class Ingest:
     def _handle_second(self, time_s: int, log_time: float, now: float) -> float:
         raft = self._raft
         ended_at = now - log_time + time_s + 1
-        deadline_s = APPEND_DEADLINE_S if raft.is_leader else FORWARD_DEADLINE_S
+        awaits_forwards = raft.is_leader and self._has_forward_streams(now)
+        deadline_s = FORWARD_DEADLINE_S if self._is_streaming() else APPEND_DEADLINE_S
+        deadline_s = FORWARDED_APPEND_DEADLINE_S if awaits_forwards else deadline_s
         if now < self._forward_from:
             return self._forward_from
         if time_s <= self._handled_s or time_s < 0:
@@ -110,11 +133,13 @@ class Ingest:
             time_s, ended_at = time_s - 1, ended_at - 1
         self._handled_s = time_s
         self._requeue(time_s, now)
-        received, self._received = pack_readings(self._received), []
-        self._pending.add_readings(received, self._state.ledger, int(log_time) + MAX_FUTURE_S)
+        self._pending.add_arrivals(self._state.ledger, int(log_time) + MAX_FUTURE_S)
         if self._appender.tail is not None:
+            self._appender.references.are_heads_shared = not (
+                awaits_forwards or any(map(self._gateway.has_unshared_heads, self._peer_addresses))
+            )
             self._appender.append(self._appender.tail, time_s, now)
-        elif not raft.is_leader and raft.leader_rank is not None:
+        elif raft.leader_rank is not None and self._is_streaming():
             self._forwarder.forward(self._peer_addresses[raft.leader_rank], time_s, now)
         return ended_at + 1 + deadline_s
 
@@ -145,6 +170,15 @@ class Ingest:
         else:
             return
         self._is_requeue_urgent, self._requeue_at = False, now + REQUEUE_INTERVAL_S
+
+    def _is_streaming(self) -> bool:
+        rank = self._raft.leader_rank
+        return (
+            rank is not None and rank != self._raft.rank and self._gateway.has_unshared_heads(rank)
+        )
+
+    def _has_forward_streams(self, now: float) -> bool:
+        return any(now - at < FOLLOWER_TIMEOUT_S for _, at in self._forwards.values())
 
     def _is_second_complete(self, time_s: int, now: float) -> bool:
         if self._raft.is_leader and any(

@@ -9,8 +9,10 @@ Entry layout: a zero bit, the time step, the selections, the runs, the floors, a
 counts in slot and time order.
 """
 
+import copy
 import zlib
 from collections.abc import Sequence
+from typing import NamedTuple
 
 import msgspec
 import numpy as np
@@ -19,6 +21,7 @@ from gammamesh.model.errors import ProtocolError
 from gammamesh.model.reading import Floor, Reading
 from gammamesh.protocol.codec.bit_stream import (
     IS_INVALID,
+    POSITION,
     Stream,
     get_written_bytes,
     is_fully_read,
@@ -52,6 +55,17 @@ from gammamesh.region.timeline import Timeline
 
 Hole = tuple[int, int]
 
+KEY_PADDING = bytes(256)
+"""A reader expects one bit for each key of a run, which an entry without its counts lacks."""
+
+
+class EntryKeys(NamedTuple):
+    """A reading entry without its counts. `keys` and `floors` are sorted."""
+
+    time_s: int
+    keys: Integers
+    floors: Integers
+
 
 class _State(msgspec.Struct, array_like=True):
     time_s: int
@@ -77,6 +91,8 @@ class Ledger:
         self.time_s = -1
         self.evidence_time_s = -1
         self.reading_total = 0
+        self.last_key_bytes = 0
+        """The length of the last reading entry through its keys and floors."""
         self.timeline = Timeline()
         self.forks: tuple[Fork, ...] = ()
         self.term_ends: tuple[Fork, ...] = ()
@@ -99,6 +115,11 @@ class Ledger:
             ledger._heads = np.array(fields.heads, np.int64)
             ledger._holes = np.array(fields.holes, np.int64).reshape(-1, 2)
             ledger._count_models = np.array(fields.count_models, np.int64).T.copy()
+        return ledger
+
+    def copy(self) -> "Ledger":
+        ledger = copy.copy(self)
+        ledger._heads, ledger._count_models = self._heads.copy(), self._count_models.copy()
         return ledger
 
     def export_state(self) -> bytes:
@@ -174,12 +195,31 @@ class Ledger:
             raise ProtocolError(f"the entry of second {self.time_s} does not match the ledger")
         return readings
 
+    def apply_keys(self, data: bytes) -> EntryKeys:
+        """Apply a reading entry, or its first `last_key_bytes`, without the counts.
+
+        The ledger can then only read the keys of further entries.
+        """
+        stream = open_reader(data + KEY_PADDING)
+        keys, floors = self._code_keys(stream, self.time_s, NO_KEYS, NO_KEYS)
+        return EntryKeys(self.time_s, keys, floors)
+
     def apply(self, data: bytes) -> list[Reading]:
         return unpack_readings(self.apply_packed(data))
 
     def _code_entry(
         self, stream: Stream, time_s: int, keys: Integers, counts: Integers, floors: Integers
     ) -> PackedReadings:
+        keys, _ = self._code_keys(stream, time_s, keys, floors)
+        readings = code_counts(stream, keys, counts, self._count_models)
+        total, newest_s = ledger_kernels.summarize_counts(readings)
+        self.reading_total += total
+        self.evidence_time_s = max(self.evidence_time_s, newest_s)
+        return readings
+
+    def _code_keys(
+        self, stream: Stream, time_s: int, keys: Integers, floors: Integers
+    ) -> tuple[Integers, Integers]:
         previous_s = self.time_s
         self.time_s, keys, floors, slot_count = ledger_kernels.code_entry_keys(
             stream, self._heads, self._holes, self.time_s, time_s, keys, floors
@@ -192,10 +232,7 @@ class Ledger:
             self._heads = np.pad(self._heads, (0, new_count), constant_values=-1)
             padding = ((0, new_count), (0, 0))
             self._count_models = np.pad(self._count_models, padding, constant_values=UNSEEN)
-        readings = code_counts(stream, keys, counts, self._count_models)
         self._holes = ledger_kernels.record_keys(self._heads, self._holes, keys, floors)
         self._holes_by_slot, self._last_floors = None, floors
-        total, newest_s = ledger_kernels.summarize_counts(readings)
-        self.reading_total += total
-        self.evidence_time_s = max(self.evidence_time_s, newest_s)
-        return readings
+        self.last_key_bytes = stream.item(POSITION) + 7 >> 3
+        return keys, floors

@@ -13,6 +13,8 @@ from gammamesh.protocol.mesh.gateway import MeshGateway
 from gammamesh.region import messages
 
 REPORT_INTERVAL_S = 60.0
+REPORT_DELAY_S = 1.0
+"""A report waits this long for a frame that leaves anyway."""
 MAX_REPORTED_SLOT_COUNT = 64
 
 
@@ -94,10 +96,14 @@ class PeerExchange:
             forging_slots,
             longest_turn_ms,
         )
-        for rank, address in self._peer_addresses.items():
-            if now >= self._due_at[rank] and not self._radio.get_backlog_bytes(
-                address, Priority.CONTROL
-            ):
-                payload = messages.PEER_REPORT + msgspec.msgpack.encode(report)
-                if self._radio.send(address, payload, Priority.CONTROL, now, reliable=True):
-                    self._due_at[rank] = now + REPORT_INTERVAL_S
+        due = {
+            rank: address
+            for rank, address in self._peer_addresses.items()
+            if now >= self._due_at[rank]
+            and not self._radio.get_backlog_bytes(address, Priority.FRESH)
+        }
+        payload = messages.PEER_REPORT + msgspec.msgpack.encode(report)
+        if due and self._radio.multicast(
+            list(due.values()), payload, Priority.FRESH, now, reliable=True, delay_s=REPORT_DELAY_S
+        ):
+            self._due_at |= dict.fromkeys(due, now + REPORT_INTERVAL_S)

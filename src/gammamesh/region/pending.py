@@ -10,8 +10,8 @@ from itertools import islice
 
 import numpy as np
 
-from gammamesh.model.reading import Floor
-from gammamesh.protocol.codec.packed import TIME_BITS, TIME_MASK, PackedReadings
+from gammamesh.model.reading import Floor, Reading
+from gammamesh.protocol.codec.packed import TIME_BITS, TIME_MASK, PackedReadings, pack_readings
 from gammamesh.region.ledger import Ledger
 
 MAX_HELD_COUNT = 60_000
@@ -30,6 +30,8 @@ class PendingReadings:
     """
 
     def __init__(self) -> None:
+        self.arrivals: list[Reading] = []
+        """From the mesh, and not checked yet."""
         self._counts: dict[int, int] = {}
         self._floors: dict[int, int] = {}
         self._queued_keys: list[int] = []
@@ -67,6 +69,10 @@ class PendingReadings:
         self._counts |= added
         self._queued_keys += added
 
+    def add_arrivals(self, ledger: Ledger, newest_s: int) -> None:
+        arrivals, self.arrivals = pack_readings(self.arrivals), []
+        self.add_readings(arrivals, ledger, newest_s)
+
     def add_floors(self, floors: Iterable[Floor], ledger: Ledger, newest_s: int) -> None:
         for slot, floor_s in floors:
             is_valid = self._floors.get(slot, 0) < floor_s <= newest_s
@@ -93,6 +99,23 @@ class PendingReadings:
         }
         self._queued_floor_slots = set(self._floors)
 
+    def get_counts(self, keys: list[int]) -> dict[int, int]:
+        """Return the counts of those `keys` that are held or among the `arrivals`."""
+        counts = {key: self._counts[key] for key in keys if key in self._counts}
+        if len(counts) < len(keys):
+            arrived = {slot << TIME_BITS | time_s: count for slot, time_s, count in self.arrivals}
+            counts |= {key: arrived[key] for key in (arrived.keys() & keys) - counts.keys()}
+        return counts
+
+    def list_unlogged(self, tail: Ledger, newest_s: int) -> PackedReadings:
+        """Return the fresh readings through `newest_s` that `tail` awaits. They stay queued.
+
+        What `tail` holds leaves the queue, and stays held until it commits.
+        """
+        self._queued_keys = tail.select_awaited(self._pack(self._queued_keys))[0].tolist()
+        self._queue_backfill(tail.time_s - FRESH_AGE_S)
+        return self._pack(key for key in self._queued_keys if key & TIME_MASK <= newest_s)
+
     def count_fresh(self, time_s: int) -> int:
         return sum(time_s - FRESH_AGE_S <= key & TIME_MASK <= time_s for key in self._queued_keys)
 
@@ -105,11 +128,8 @@ class PendingReadings:
         fresh = [key for key in self._queued_keys if oldest_s <= key & TIME_MASK <= time_s]
         remaining: list[int] = []
         if len(fresh) < len(self._queued_keys):
-            for key in self._queued_keys:
-                if key & TIME_MASK > time_s:
-                    remaining.append(key)
-                elif key & TIME_MASK < oldest_s:
-                    self._queued_backfill.setdefault(key >> TIME_BITS, []).append(key)
+            self._queue_backfill(oldest_s)
+            remaining = [key for key in self._queued_keys if key & TIME_MASK > time_s]
         if len(fresh) > limit:
             if is_overloaded:
                 limit = self._sort_whole_seconds(fresh, limit)
@@ -121,6 +141,13 @@ class PendingReadings:
         self._started_s = {s for s in self._started_s if s >= oldest_s}
         self._started_s.update(key & TIME_MASK for key in fresh)
         return self._pack(fresh)
+
+    def _queue_backfill(self, oldest_s: int) -> None:
+        """Move the queued readings from before `oldest_s` to the backfill."""
+        for key in self._queued_keys:
+            if key & TIME_MASK < oldest_s:
+                self._queued_backfill.setdefault(key >> TIME_BITS, []).append(key)
+        self._queued_keys = [key for key in self._queued_keys if key & TIME_MASK >= oldest_s]
 
     def _sort_whole_seconds(self, keys: list[int], limit: int) -> int:
         """Put the rest of the started seconds first, then the newest. Return how many to take."""

@@ -5,7 +5,7 @@ and then follows them. So a pin survives any outage, and damage to the table tha
 """
 
 import math
-from collections.abc import Container
+from collections.abc import Container, Iterable
 from dataclasses import dataclass
 
 from gammamesh.model.citations import list_cited_intervals
@@ -21,6 +21,17 @@ MAX_INTERVAL_COUNT = 8
 """An update ends with the decision that reaches either count."""
 
 
+def get_cursor(last: Decision | None) -> PinCursor:
+    return PinCursor(last.epoch, last.sequence) if last else PinCursor()
+
+
+def list_pinned_intervals(decisions: Iterable[Decision], slots: Container[int]) -> list[Interval]:
+    """Return the site seconds in which `decisions` cite `slots`."""
+    batches = (batch for item in decisions for batch in item.batches if batch.slot in slots)
+    cited = list_cited_intervals(batches, CONTEXT_S)
+    return [(max(first_s, 0), max(last_s, 0)) for first_s, last_s in cited]
+
+
 def build_pin_update(
     store: RegionStore, last: Decision | None, cursor: PinCursor, slots: Container[int]
 ) -> PinUpdate:
@@ -28,13 +39,12 @@ def build_pin_update(
 
     `last` is the log's last decision. Another epoch has other decisions, so it starts afresh.
     """
-    end = PinCursor(last.epoch, last.sequence) if last else PinCursor()
+    end = get_cursor(last)
     after = min(cursor, end) if cursor.epoch == end.epoch else PinCursor(end.epoch)
     sequence, count = after.sequence, min(end.sequence - after.sequence, MAX_DECISION_COUNT)
     intervals: list[Interval] = []
     for decision in store.read_decisions(sequence, count) if count else ():
-        cited = list_cited_intervals((b for b in decision.batches if b.slot in slots), CONTEXT_S)
-        intervals += [(max(first_s, 0), max(last_s, 0)) for first_s, last_s in cited]
+        intervals += list_pinned_intervals([decision], slots)
         sequence, intervals = decision.sequence, merge_intervals(intervals, CONTEXT_S)
         if len(intervals) >= MAX_INTERVAL_COUNT:
             break

@@ -3,9 +3,16 @@
 import numpy as np
 
 from gammamesh import engine
+from gammamesh.protocol.codec import count_requests
+from gammamesh.protocol.codec.count_requests import CountReply, CountRequest
 from gammamesh.protocol.codec.packed import extend_span, map_slots, pack_readings
 from gammamesh.protocol.codec.reading_codec import decode_block, encode_block
 from gammamesh.region.ledger import Ledger
+from gammamesh.region.recent_codec import (
+    RecentBlock,
+    decode_recent,
+    encode_recent,
+)
 
 
 def compile_kernels() -> None:
@@ -21,6 +28,9 @@ def compile_engine_kernels() -> None:
 def compile_log_kernels() -> None:
     """These share no kernel with the engine, so another process can compile them meanwhile."""
     readings = decode_block(encode_block(pack_readings([(0, 0, 30)])))
+    decode_recent(encode_recent(RecentBlock(0, readings)))
+    count_requests.decode_request(count_requests.encode_request(CountRequest(0, readings[0])))
+    count_requests.decode_reply(count_requests.encode_reply(CountReply(0, 0, readings[1])))
     ledger = Ledger()
     ledger.apply_packed(Ledger().append_packed(0, ledger.select_awaited(readings), []))
     extend_span(map_slots(readings, np.arange(1), 0), 0, 0)

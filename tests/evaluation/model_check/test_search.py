@@ -11,6 +11,7 @@ from gammamesh.evaluation.model_check.search import Bounds, Search
     [
         Bounds(max_term=3, delayed_count=0, restart_count=0),
         Bounds(max_term=2, delayed_count=0, restart_count=1, rollback_count=1),
+        Bounds(max_term=2, delayed_count=0, restart_count=0, proposal_count=1, has_references=True),
     ],
 )
 def test_no_interleaving_loses_a_committed_entry(bounds):
@@ -27,3 +28,9 @@ def test_search_finds_the_loss_when_a_rule_is_removed(name):
     result = Search(bounds, mutate).run()
     assert "without the committed" in result.violation
     assert any("RESTART" in step for step in result.trace)
+
+
+@pytest.mark.parametrize("name", ["skips the digest", "acknowledges a buffered entry"])
+def test_search_finds_the_violation_when_a_follower_acknowledges_what_it_lacks(name):
+    mutate, bounds = MUTANTS[name]
+    assert "committed" in Search(bounds, mutate).run().violation

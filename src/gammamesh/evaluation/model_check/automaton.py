@@ -2,8 +2,9 @@
 
 Time is abstracted away: the clock stands still, and the search fires each timer event whenever it
 likes. Every pre-vote succeeds, followers forget their leader and commit index at once, and a leader
-may resend from any index; these only add behaviours. Writes are durable at once: losing them is a
-special case of an old disk. Snapshots and the short wire form are left to the randomized tests.
+may broadcast any entry again; these only add behaviours. A reference is rebuilt at any time,
+rightly or wrongly. Writes are durable at once: losing them is a special case of an old disk.
+Snapshots and the short wire form are left to the randomized tests.
 """
 
 import math
@@ -12,29 +13,42 @@ from collections.abc import Callable, Hashable
 from enum import Enum, auto
 from typing import Any, NamedTuple
 
+from gammamesh.consensus.leader import Leadership
 from gammamesh.consensus.limits import SizeLimits
-from gammamesh.consensus.messages import Status, encode_message
+from gammamesh.consensus.messages import Payload, Status, compute_entry_digest, encode_message
 from gammamesh.consensus.node import RaftNode, Role
-from gammamesh.consensus.types import Entry, Snapshot, StoredState
+from gammamesh.consensus.types import Delivery, Entry, Snapshot, StoredState
 from gammamesh.model.reading import LOG_START, LogPosition
 
 REPLICA_COUNT = 3
 NOW = 0.0
 AFTER_EVERY_TIMEOUT = 1000.0
-ONE_ENTRY_PER_MESSAGE = SizeLimits(message_bytes=1, backlog_bytes=0)
+ONE_ENTRY_PER_MESSAGE = SizeLimits(message_bytes=1, backlog_bytes=0, datagram_bytes=0)
+PROPOSED_DATA, WRONG_DATA = b"data", b"wrong"
 PRE_VOTE_GRANT = encode_message(Status(0, 0, LOG_START, True, False, True))
 IGNORED_ATTRIBUTES = frozenset(
     {
         "_log",
         "_end_offsets",
         "_make_snapshot",
+        "_rebuild_entry",
         "size_limits",
         "_size_limits",
     }  # Aliases and constants.
     | {"confirmed_write_count", "_retry_count", "_leader_commit_index"}  # Counters for timers.
     | {"_undurable_commits"}  # Empty, because writes are durable at once.
     | {"confirmed_round", "is_caught_up", "log_gap"}  # Outputs.
-    | {"_next_index", "_attempt", "_is_synchronized", "_has_matched"}  # Flow control.
+    | {"next_index", "_next_index", "_first_index", "_last_index", "_attempt"}  # Flow control.
+    | {
+        "is_synchronized",
+        "_has_matched",
+        "_references",
+        "has_bulk_repair",
+        "held_index",
+        "_needs_data",
+        "_refused_index",
+        "last_probe",
+    }
 )
 
 
@@ -47,6 +61,7 @@ class Event(Enum):
     SEND_REQUESTS = auto()
     SEND_APPEND = auto()
     PROPOSE = auto()
+    REBUILD = auto()
 
 
 class Disk(NamedTuple):
@@ -58,15 +73,25 @@ EMPTY_DISK = Disk(0, ())
 
 
 class Transition(NamedTuple):
-    """`outputs` holds (peer rank, payload). `committed` is the log prefix applied, if it grew."""
+    """`outputs` holds (peer ranks, payload). `committed` is the log prefix applied, if it grew."""
 
     state: int
-    outputs: tuple[tuple[int, bytes], ...]
+    outputs: tuple[tuple[tuple[int, ...], bytes], ...]
     committed: tuple[Entry, ...]
 
 
 def refuse_snapshot() -> Snapshot:
     raise AssertionError("a replica holds a committed entry that the leader lacks")
+
+
+class Rebuilder:
+    """A `RebuildEntry` that has a result only during a `REBUILD` event."""
+
+    def __init__(self) -> None:
+        self.data: bytes | None = None
+
+    def __call__(self, log_index: int, reference: bytes) -> bytes | None:
+        return self.data
 
 
 def build_fingerprint(value: Any) -> Hashable:
@@ -83,7 +108,7 @@ def build_fingerprint(value: Any) -> Hashable:
         return value.last, value.has_leader
     if isinstance(value, list):
         return tuple(value)
-    if isinstance(value, Enum) or not hasattr(value, "__dict__"):
+    if isinstance(value, Enum | type) or not hasattr(value, "__dict__"):
         return (value,)
     return build_fingerprint(vars(value))
 
@@ -106,7 +131,14 @@ class Automaton:
         if (rank, disk) not in self._start_states:
             stored = StoredState(disk.term, LOG_START, list(disk.entries))
             node = RaftNode(
-                rank, REPLICA_COUNT, stored, NOW, refuse_snapshot, ONE_ENTRY_PER_MESSAGE
+                rank,
+                REPLICA_COUNT,
+                stored,
+                NOW,
+                refuse_snapshot,
+                ONE_ENTRY_PER_MESSAGE,
+                (),
+                Rebuilder(),
             )
             if self._mutate is not None:
                 self._mutate(node)
@@ -136,8 +168,8 @@ class Automaton:
         _apply_event(node, event, argument)
         if node.take_write() is not None:
             node.confirm_write(NOW)
-        open_rank = argument[0] if event is Event.SEND_APPEND else None
-        outputs = node.take_messages(NOW, lambda peer: peer != open_rank)
+        open_delivery = Delivery.DATAGRAM if event is Event.SEND_APPEND else None
+        outputs = node.take_messages(NOW, lambda _, delivery: delivery is not open_delivery)
         has_applied = bool(node.take_committed())
         committed = node.log.read_entries(1, 1 << 30)[: node.log.applied_index * has_applied]
         if not node.is_leader:
@@ -165,9 +197,22 @@ def _apply_event(node: RaftNode, event: Event, argument: Any) -> None:
         case Event.SEND_REQUESTS if node.role is Role.CANDIDATE or node.recovery.is_polling:
             node.send_requests(NOW)
         case Event.SEND_APPEND if node.leadership is not None:
-            stream = node.leadership.streams[argument[0]]
-            stream.skip_to_end()
-            stream.rewind(node.log.get_position(argument[1]))
-            stream.heartbeat_deadline = NOW
+            _prepare_broadcast(node.leadership, *argument)
         case Event.PROPOSE:
-            node.propose(b"data", NOW)
+            node.propose(PROPOSED_DATA, NOW)
+        case Event.REBUILD:
+            rebuilder: Any = node.receiver._rebuild_entry
+            rebuilder.data = argument
+            node.retry_references()
+            rebuilder.data = None
+
+
+def _prepare_broadcast(leadership: Leadership, previous_index: int, is_reference: bool) -> None:
+    """A repair is the same message as a broadcast that reaches one follower."""
+    leadership.next_index, leadership.heartbeat_deadline = previous_index + 1, NOW
+    for stream in leadership.streams.values():
+        stream.cancel()
+    leadership._references.clear()
+    if is_reference:
+        reference = Payload(b"", compute_entry_digest(PROPOSED_DATA))
+        leadership._references[previous_index + 1] = reference

@@ -1,11 +1,12 @@
-"""Nodes with one recovery rule removed. The search must find a violation for each."""
+"""Nodes with one rule removed. The search must find a violation for each."""
 
 from collections.abc import Callable
+from functools import partial
 from typing import NamedTuple
 
 from gammamesh.consensus.follower import LogReceiver
 from gammamesh.consensus.log import RaftLog
-from gammamesh.consensus.messages import Ack, Append, Reject
+from gammamesh.consensus.messages import Ack, Append, Payload, Reject
 from gammamesh.consensus.node import RaftNode
 from gammamesh.consensus.recovery import Recovery
 from gammamesh.evaluation.model_check.search import Bounds
@@ -28,9 +29,33 @@ class NodeWithoutWitnesses(RaftNode):
 
 
 class NodeWithEarlyAcks(RaftNode):
-    def _receive_append(self, peer_rank: int, append: Append) -> Ack | Reject:
+    def _receive_append(self, peer_rank: int, append: Append) -> list[Ack | Reject]:
         self._follow_leader(peer_rank, append.commit_index)
-        return LogReceiver(self.log).receive_append(append, is_voter=True)
+        return self.receiver.receive_append(append, is_voter=True)
+
+
+class ReceiverWithoutDigest(LogReceiver):
+    def _verify_data(self, data: bytes, payload: Payload) -> bool:
+        return True
+
+
+class ReceiverWithEarlyAcks(LogReceiver):
+    def receive_append(self, message: Append, is_voter: bool) -> list[Ack | Reject]:
+        answers = super().receive_append(message, is_voter)
+        return [*answers, *(Ack(message.term, log_index, is_voter) for log_index in self._buffer)]
+
+
+class NodeWithReceiver(RaftNode):
+    receiver_type: type[LogReceiver]
+
+    def _receive_append(self, peer_rank: int, append: Append) -> list[Ack | Reject]:
+        self.receiver.__class__ = self.receiver_type
+        return super()._receive_append(peer_rank, append)
+
+
+def replace_receiver(receiver_type: type[LogReceiver], node: RaftNode) -> None:
+    node.__class__ = NodeWithReceiver
+    vars(node)["receiver_type"] = receiver_type
 
 
 def trust_disk(node: RaftNode) -> None:
@@ -60,8 +85,13 @@ class Mutant(NamedTuple):
 
 ONE_ROLLBACK = Bounds(max_term=3, delayed_count=0, restart_count=1, rollback_count=1)
 WITNESSED_ROLLBACK = ONE_ROLLBACK._replace(has_witnesses=True)
+ONE_REFERENCE = Bounds(2, 0, 0, proposal_count=1, has_references=True)
 
 MUTANTS = {
+    "skips the digest": Mutant(partial(replace_receiver, ReceiverWithoutDigest), ONE_REFERENCE),
+    "acknowledges a buffered entry": Mutant(
+        partial(replace_receiver, ReceiverWithEarlyAcks), ONE_REFERENCE
+    ),
     "trusts its disk, as plain Raft does": Mutant(trust_disk, ONE_ROLLBACK),
     "votes below the polled log positions": Mutant(remove_floor, ONE_ROLLBACK),
     "acknowledges before it has recovered": Mutant(count_early_acks, ONE_ROLLBACK),

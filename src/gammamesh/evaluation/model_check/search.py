@@ -11,7 +11,9 @@ from gammamesh.consensus.node import RaftNode
 from gammamesh.consensus.types import Entry
 from gammamesh.evaluation.model_check.automaton import (
     EMPTY_DISK,
+    PROPOSED_DATA,
     REPLICA_COUNT,
+    WRONG_DATA,
     Automaton,
     Disk,
     Event,
@@ -29,7 +31,9 @@ class Bounds(NamedTuple):
     lost, and `delayed_count` at a time may stay under way for any time. Timers repeat messages.
     `rollback_count` of the `restart_count` restarts may find an empty disk or any earlier
     state of it. Witnesses report the highest commit if there can be a rollback, else nothing.
-    `max_depth` counts transitions, each of which may include a request and its answer.
+    A broadcast reaches any of its addressees. With `has_references`, a proposed entry may also go
+    by reference. `max_depth` counts transitions, each of which may include a request and its
+    answers.
     """
 
     max_term: int
@@ -40,6 +44,7 @@ class Bounds(NamedTuple):
     has_witnesses: bool = False
     max_poll_id: int = 3
     max_depth: float = math.inf
+    has_references: bool = False
 
 
 class Faults(NamedTuple):
@@ -118,8 +123,9 @@ class Search:
 
         def run_to_completion(rank: int, event: Event, argument: Hashable = None) -> None:
             nodes[rank], outputs, _ = automaton.step(nodes[rank], event, argument)
-            for peer, payload in outputs:
-                run_to_completion(peer, Event.RECEIVE, (rank, payload))
+            for peers, payload in outputs:
+                for peer in peers:
+                    run_to_completion(peer, Event.RECEIVE, (rank, payload))
 
         for rank in RANKS:
             run_to_completion(rank, Event.SEND_REQUESTS)
@@ -152,14 +158,20 @@ class Search:
         node, faults = self._automaton.nodes[state.nodes[rank]], state.faults
         yield from self._step(state, rank, Event.TIMEOUT)
         if node.leadership is not None:
-            for peer, stream in node.leadership.streams.items():
-                for index in range(stream.match_index, node.last_position.log_index + 1):
-                    yield from self._step(state, rank, Event.SEND_APPEND, (peer, index))
+            first_index = min(stream.match_index for stream in node.leadership.streams.values())
+            for index in range(first_index, node.last_position.log_index + 1):
+                yield from self._step(state, rank, Event.SEND_APPEND, (index, False))
+                has_data = any(entry.data for entry in node.log.read_entries(index + 1, 0))
+                if has_data and self._bounds.has_references:
+                    yield from self._step(state, rank, Event.SEND_APPEND, (index, True))
             if faults.proposal_count < self._bounds.proposal_count:
                 faults = faults._replace(proposal_count=faults.proposal_count + 1)
                 yield from self._step(state._replace(faults=faults), rank, Event.PROPOSE)
             return
         yield from self._step(state, rank, Event.SEND_REQUESTS)
+        if node.receiver.is_waiting and self._bounds.has_references:
+            for data in (PROPOSED_DATA, WRONG_DATA):
+                yield from self._step(state, rank, Event.REBUILD, data)
         if node.recovery.is_polling:
             yield from self._step(state, rank, Event.EVALUATE_POLL)
             if (position := self._poll_witnesses(state, rank)) is not None:
@@ -214,7 +226,10 @@ class Search:
         return State(tuple(nodes), packets, faults, state.committed)
 
     def _step(self, state: State, rank: int, event: Event, argument: Hashable = None) -> Successors:
-        """Yield the results of one event: its messages lost, or one delivered or delayed."""
+        """Yield the results of one event: its messages lost, or one delivered or delayed.
+
+        Any message can be sent again, so one addressee at a time covers every subset of them.
+        """
         node, outputs, committed = self._automaton.step(state.nodes[rank], event, argument)
         if not self._check_bounds(node):
             return
@@ -223,7 +238,7 @@ class Search:
         committed = state.committed + tuple(e for e in committed if e not in state.committed)
         state = State(nodes, state.packets, state.faults, committed)
         yield label, state
-        for peer, payload in outputs:
+        for peer, payload in ((peer, payload) for peers, payload in outputs for peer in peers):
             if get_link(rank, peer) in state.faults.broken_links:
                 continue
             for steps, successor in self._step(state, peer, Event.RECEIVE, (rank, payload)):

@@ -1,0 +1,62 @@
+"""Chooses the replica that transmits the halo, so that the leader's radio stays free for the log.
+
+It is the follower of the lowest rank. Only the leader hears all followers, so while that one is
+silent or lags, the leader names another, or itself, in a notice with each entry. A leader
+with a transmitter for each link sends the halo itself, which is a second sooner.
+"""
+
+import math
+
+from gammamesh.consensus.node import RaftNode
+from gammamesh.model.errors import ProtocolError
+from gammamesh.protocol.link.port import Priority, Radio
+from gammamesh.region import messages
+
+MAX_LAG_ENTRY_COUNT = 4
+NOTICE_LIFETIME_S = 4.0
+NOTICE_INTERVAL_S = 0.9
+
+
+class HaloRole:
+    def __init__(self, peer_addresses: dict[int, int], radio: Radio, raft: RaftNode) -> None:
+        self._peer_addresses = peer_addresses
+        self._radio = radio
+        self._raft = raft
+        self._named_rank, self._named_term, self._named_at = 0, -1, -math.inf
+
+    def is_sender(self, now: float) -> bool:
+        raft = self._raft
+        if not self._radio.is_shared:
+            return raft.is_caught_up and raft.is_leader
+        is_named = self._named_term == raft.term and now < self._named_at + NOTICE_LIFETIME_S
+        sender_rank = self._named_rank if is_named else self._get_default_rank()
+        return raft.is_caught_up and raft.rank == sender_rank
+
+    def receive_notice(self, peer_rank: int, payload: bytes, now: float) -> None:
+        if len(payload) != 1:
+            raise ProtocolError(f"a notice of the halo's sender has {len(payload)} bytes")
+        if peer_rank == self._raft.leader_rank:
+            self._named_rank, self._named_term, self._named_at = payload[0], self._raft.term, now
+
+    def send_notice(self, now: float) -> None:
+        """Call on the leader when it sends an entry, whose frame the notice shares."""
+        raft, leadership = self._raft, self._raft.leadership
+        if leadership is None or not (raft.is_caught_up and self._radio.is_shared):
+            return
+        min_index = max(raft.log.commit_index - MAX_LAG_ENTRY_COUNT, 1)
+        ranks = [
+            rank
+            for rank, stream in leadership.streams.items()
+            if stream.is_voter and stream.match_index >= min_index
+        ]
+        rank = min(ranks, default=raft.rank)
+        if rank != self._get_default_rank() and now >= self._named_at + NOTICE_INTERVAL_S:
+            self._named_rank, self._named_term, self._named_at = rank, raft.term, now
+            if ranks:
+                peers = [self._peer_addresses[rank] for rank in ranks]
+                self._radio.multicast(
+                    peers, messages.HALO_ROLE + bytes([rank]), Priority.CONTROL, now
+                )
+
+    def _get_default_rank(self) -> int:
+        return int(self._raft.leader_rank == 0 and bool(self._peer_addresses))

@@ -1,0 +1,60 @@
+"""Passes consensus messages to the radio, and keeps other traffic from delaying them."""
+
+from collections.abc import Sequence
+
+from gammamesh.consensus.node import RaftNode
+from gammamesh.consensus.types import Delivery
+from gammamesh.protocol.link.port import FrameBuilder, Priority, Radio
+from gammamesh.region import messages
+
+PRIORITIES = {
+    Delivery.DATAGRAM: Priority.CONTROL,
+    Delivery.RELIABLE: Priority.CONTROL,
+    Delivery.BULK: Priority.BACKFILL,
+}
+ROUND_OFFSETS_S = (0.95, 1.45)
+"""After an entry, bulk frames end when the next one or its answer is due, and when that is late."""
+
+
+class RaftRadio:
+    """`addresses` are indexed by rank."""
+
+    def __init__(self, raft: RaftNode, radio: Radio, addresses: Sequence[int]) -> None:
+        self._raft = raft
+        self._radio = radio
+        self._addresses = addresses
+        self._reserved_position = raft.last_position
+
+    def send_messages(self, now: float) -> bool:
+        """Return whether they include a new entry, or the answer to one."""
+        raft, radio, has_new_entry = self._raft, self._radio, False
+        for ranks, payload, delivery in raft.take_messages(now, self._get_backlog_bytes):
+            peers, priority = [self._addresses[rank] for rank in ranks], PRIORITIES[delivery]
+            is_reliable = delivery is not Delivery.DATAGRAM
+            if not is_reliable and not (peers := list_connected_peers(radio, peers, now)):
+                continue
+            radio.multicast(peers, messages.RAFT + payload, priority, now, reliable=is_reliable)
+            if priority is not Priority.CONTROL:
+                continue
+            if radio.is_shared and not raft.is_leader:
+                radio.request_frame(peers[0], _close_frame, Priority.CONTROL, now)
+            if raft.last_position != self._reserved_position:
+                self._reserved_position, has_new_entry = raft.last_position, True
+                for offset_s in ROUND_OFFSETS_S:
+                    radio.reserve(peers[0], now + offset_s)
+        return has_new_entry
+
+    def _get_backlog_bytes(self, rank: int, delivery: Delivery) -> int:
+        return self._radio.get_backlog_bytes(self._addresses[rank], PRIORITIES[delivery])
+
+
+def list_connected_peers(radio: Radio, peers: list[int], now: float) -> list[int]:
+    """Open the missing sessions. A message that a timer repeats would pile up before them."""
+    for peer in peers:
+        radio.open_session(peer, now)
+    return list(filter(radio.has_session, peers))
+
+
+def _close_frame(frame: FrameBuilder, now: float) -> None:
+    """A vote or an ack arrives only with the end of its frame, so less urgent data waits."""
+    frame.close()

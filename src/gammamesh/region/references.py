@@ -1,0 +1,250 @@
+"""Entries by reference: the leader omits the counts, which its followers have heard themselves.
+
+A reference is the start of the entry, through its keys. A follower codes the entry again, and
+consensus compares its digest with the leader's. So nothing here can put a wrong entry in a log. A
+follower requests the counts that it has missed.
+"""
+
+import math
+from dataclasses import dataclass, field
+
+import numpy as np
+from numpy.typing import NDArray
+
+from gammamesh.consensus.limits import MAX_BUFFERED_ENTRY_COUNT
+from gammamesh.consensus.messages import expand_index_tag, get_index_tag
+from gammamesh.consensus.node import RaftNode
+from gammamesh.model.errors import ProtocolError
+from gammamesh.protocol.codec.count_requests import (
+    CountReply,
+    CountRequest,
+    decode_reply,
+    decode_request,
+    encode_reply,
+    encode_request,
+)
+from gammamesh.protocol.codec.packed import NO_KEYS, PackedReadings, sort_readings, unpack_floors
+from gammamesh.protocol.link.port import Priority, Radio
+from gammamesh.region import messages
+from gammamesh.region.entries import is_reading_entry
+from gammamesh.region.ledger import EntryKeys, Ledger
+from gammamesh.region.log_tail import LogTail
+from gammamesh.region.pending import PendingReadings
+
+MAX_DATAGRAM_BYTES = 200
+DIGEST_BYTES, MIN_SAVED_BYTES = 7, 8
+MAX_REQUESTED_SHARE, SHARE_DECAY = 0.7, 1 / 32
+"""Entries carry their counts while the followers together request more than this share of them.
+
+The share is a running mean. It decays meanwhile, so that a reference is tried again.
+"""
+REPLY_SHARE = 0.25
+"""Of an entry's size, what the replies to its reference take at 10% loss."""
+COMMIT_WAIT_S, REPLY_DELAY_S = 0.1, 0.9
+"""If another follower commits the entry this soon, the reply waits for the next entry's frame."""
+
+REQUEST_INTERVAL_S = 1.3
+"""The n-th request for the counts of one entry is repeated after n times this."""
+MAX_REQUEST_COUNT = 5
+"""After that, or if the leader lacks the counts, the follower has it send the whole entry."""
+MAX_PENDING_REQUEST_COUNT = 6
+
+
+def estimate_cost_bytes(data: bytes, reference: bytes | None) -> float:
+    """Return what the leader transmits for the entry `data`."""
+    if reference is None:
+        return len(data)
+    return len(reference) + DIGEST_BYTES + REPLY_SHARE * len(data)
+
+
+class ReferenceSender:
+    """The leader's half. It uses references unless the followers lack most of the counts."""
+
+    def __init__(self, peer_addresses: dict[int, int], radio: Radio, raft: RaftNode) -> None:
+        self.are_heads_shared = False
+        """Whether the followers hear the detectors that this replica hears."""
+        self._peer_addresses = peer_addresses
+        self._radio = radio
+        self._raft = raft
+        self._counts: dict[int, NDArray[np.int32]] = {}
+        """By log index, for the references that a follower may still have to rebuild."""
+        self._replies: dict[tuple[int, int], bytes] = {}
+        """By rank and log index."""
+        self._reply_deadline = math.inf
+        self._requested_share = 0.0
+        self._replied_at: dict[tuple[int, int], float] = {}
+
+    def build_reference(
+        self, data: bytes, key_bytes: int, readings: PackedReadings
+    ) -> bytes | None:
+        """Return any reference to send for the next entry, whose keys take `key_bytes`."""
+        if not self.are_heads_shared or self._raft.leadership is None:
+            return None
+        self._requested_share *= 1 - SHARE_DECAY
+        saved_bytes = len(data) - key_bytes - DIGEST_BYTES
+        if saved_bytes < MIN_SAVED_BYTES or self._requested_share > MAX_REQUESTED_SHARE:
+            return None
+        log_index, streams = self._raft.last_position.log_index + 1, self._raft.leadership.streams
+        first_index = min(
+            (stream.match_index for stream in streams.values() if not stream.is_silent),
+            default=log_index,
+        )
+        first_index = max(first_index, log_index - MAX_BUFFERED_ENTRY_COUNT)
+        self._counts = {key: item for key, item in self._counts.items() if key > first_index}
+        self._replied_at = {
+            key: at for key, at in self._replied_at.items() if key[1] in self._counts
+        }
+        self._counts[log_index] = sort_readings(readings)[1].astype(np.int32)
+        return data[:key_bytes]
+
+    def receive_request(self, rank: int, payload: bytes, now: float) -> None:
+        index_tag, flags = decode_request(payload)
+        if not self._raft.is_leader:
+            return
+        log_index = expand_index_tag(index_tag, self._raft.last_position.log_index)
+        if (replied_at := self._replied_at.get((rank, log_index))) is None:
+            self._requested_share += SHARE_DECAY * flags.sum() / max(len(flags), 1)
+        elif (
+            now < replied_at + REQUEST_INTERVAL_S + REPLY_DELAY_S
+            and self._radio.get_backlog_bytes(self._peer_addresses[rank], Priority.CONTROL)
+        ):
+            return  # The reply may still be waiting for the radio.
+        self._replied_at[rank, log_index] = now
+        counts = self._counts.get(log_index, NO_KEYS)
+        counts = counts[flags > 0].astype(np.int64) if len(counts) == len(flags) else NO_KEYS
+        reply = encode_reply(CountReply(index_tag, rank, counts))
+        self._replies[rank, log_index] = messages.COUNT_REPLY + reply
+        self._reply_deadline = min(self._reply_deadline, now + COMMIT_WAIT_S)
+
+    def poll(self, now: float) -> float:
+        """Send the replies that are due, to all followers, so that they share the entry's tags."""
+        if now < self._reply_deadline:
+            return self._reply_deadline
+        radio, replies = self._radio, self._replies
+        self._replies, self._reply_deadline = {}, math.inf
+        for (rank, log_index), reply in replies.items():
+            is_urgent = log_index > self._raft.log.commit_index
+            if len(reply) > MAX_DATAGRAM_BYTES:
+                radio.send(self._peer_addresses[rank], reply, Priority.CONTROL, now, reliable=True)
+            else:
+                peers = list(filter(radio.has_session, self._peer_addresses.values()))
+                delay_s = 0.0 if is_urgent else REPLY_DELAY_S
+                radio.multicast(peers, reply, Priority.CONTROL, now, delay_s=delay_s)
+        return math.inf
+
+
+@dataclass(slots=True)
+class _Reference:
+    """`counts` holds those that are known, by key. Every request is for `requested_keys`."""
+
+    entry: EntryKeys
+    counts: dict[int, int] = field(default_factory=dict)
+    requested_keys: list[int] = field(default_factory=list)
+    request_count: int = 0
+    request_deadline: float = -math.inf
+    has_failed: bool = False
+
+    @property
+    def is_complete(self) -> bool:
+        return len(self.counts) == len(self.entry.keys)
+
+    def list_missing_keys(self) -> list[int]:
+        return [key for key in self.entry.keys.tolist() if key not in self.counts]
+
+
+class EntryRebuilder:
+    """The follower's half. It reads the keys of later entries while one waits for its counts."""
+
+    raft: RaftNode
+
+    def __init__(self, radio: Radio, pending: PendingReadings, tail: LogTail) -> None:
+        self._radio = radio
+        self._pending = pending
+        self._tail = tail
+        self._references: dict[int, _Reference] = {}
+        """By log index."""
+        self._key_ledger, self._key_index, self._term = Ledger(), -1, -1
+        """It has the keys through that index of that term's leader, and no counts."""
+
+    def rebuild_entry(self, log_index: int, data: bytes) -> bytes | None:
+        """The `RebuildEntry` of consensus. An empty result never matches a digest."""
+        if (ledger := self._tail.get_ledger(self.raft.log, log_index - 1)) is None:
+            return None
+        if self._term != self.raft.term or log_index not in self._references:
+            self._key_ledger, self._key_index = ledger.copy(), log_index - 1
+            self._references, self._term = {}, self.raft.term
+            self._read_keys(data, is_reference=True)
+        reference = self._references[log_index]
+        if not (reference.is_complete or reference.has_failed):
+            reference.counts |= self._pending.get_counts(reference.list_missing_keys())
+            if not reference.is_complete:
+                return None
+        del self._references[log_index]
+        if reference.has_failed:
+            return b""
+        time_s, keys, floors = reference.entry
+        readings = np.array([keys, [reference.counts[key] for key in keys.tolist()]], np.int64)
+        return ledger.copy().append_packed(time_s, readings, unpack_floors(floors))
+
+    def receive_reply(self, payload: bytes) -> None:
+        index_tag, rank, counts = decode_reply(payload)
+        reference = self._references.get(expand_index_tag(index_tag, self._key_index))
+        if rank == self.raft.rank and reference is not None and not reference.is_complete:
+            if len(counts) == len(reference.requested_keys):
+                reference.counts |= zip(reference.requested_keys, counts.tolist(), strict=True)
+            reference.has_failed |= not len(counts)
+
+    def poll(self, leader: int | None, now: float) -> float:
+        """Retry the waiting references, and request their missing counts. Return a deadline."""
+        receiver = self.raft.receiver
+        if receiver.is_waiting:
+            self.raft.retry_references()
+        if not receiver.is_waiting or leader is None or self._term != self.raft.term:
+            return math.inf
+        while (payload := receiver.get_payload(self._key_index + 1)) is not None:
+            self._read_keys(payload.data, is_reference=payload.digest is not None)
+        self._references = {
+            log_index: reference
+            for log_index, reference in self._references.items()
+            if receiver.get_payload(log_index) is not None
+        }
+        incomplete = [
+            item
+            for item in self._references.items()
+            if not (item[1].is_complete or item[1].has_failed)
+        ]
+        return min(
+            (
+                self._request_counts(leader, *item, now)
+                for item in incomplete[:MAX_PENDING_REQUEST_COUNT]
+            ),
+            default=math.inf,
+        )
+
+    def _read_keys(self, data: bytes, *, is_reference: bool) -> None:
+        self._key_index += 1
+        try:
+            entry = self._key_ledger.apply_keys(data) if is_reading_entry(data) else None
+        except ProtocolError:
+            entry = None
+        if is_reference:
+            reference = _Reference(entry or EntryKeys(0, NO_KEYS, NO_KEYS), has_failed=not entry)
+            reference.counts = self._pending.get_counts(reference.entry.keys.tolist())
+            self._references[self._key_index] = reference
+
+    def _request_counts(
+        self, leader: int, log_index: int, reference: _Reference, now: float
+    ) -> float:
+        if now < reference.request_deadline:
+            return reference.request_deadline
+        reference.request_count += 1
+        if reference.request_count > MAX_REQUEST_COUNT:
+            reference.has_failed = True
+            return now
+        keys = reference.requested_keys = reference.requested_keys or reference.list_missing_keys()
+        flags = np.isin(reference.entry.keys, keys).astype(np.int64)
+        request = encode_request(CountRequest(get_index_tag(log_index), flags))
+        self._radio.send(leader, messages.COUNT_REQUEST + request, Priority.CONTROL, now)
+        reply_s = len(keys) / self._radio.bytes_per_s  # It takes about a byte for each count.
+        reference.request_deadline = now + reply_s + REQUEST_INTERVAL_S * reference.request_count
+        return reference.request_deadline
