@@ -101,7 +101,7 @@ def build_window(
         excess_cps += (own_cps := component.predict_excess(detectors, axis))
         for start_s, end_s in component.changes:
             index = bisect.bisect_right(edges_s.data, start_s) - 1
-            if start_s == end_s and edges_s[index] != start_s:
+            if start_s == end_s and edges_s[index] < start_s < edges_s[-1]:
                 span_cps = np.ptp(own_cps[index - 1 : index + 2], axis=0)
                 variances[index] += (TIMING_ERROR_SD * span_cps) ** 2
     readings = Readings(totals * is_linear, exposures_s * is_linear, variances)
