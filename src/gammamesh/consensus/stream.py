@@ -114,7 +114,9 @@ class FollowerStream:
             or self._first_index > self._last_index
             or (self.match_index < reject.last_index < self._first_index)
         ):
-            self.fill_gap(reject.hint, reject.last_index, now)
+            # A compacted log cannot tell that the hint conflicts, but the follower lacks the last.
+            hint_index = min(reject.hint.log_index, reject.last_index - 1)
+            self.fill_gap(LogPosition(reject.hint.term, hint_index), reject.last_index, now)
             self._needs_data = reject.needs_data
 
     def receive_snapshot_ack(self, ack: SnapshotAck) -> None:
