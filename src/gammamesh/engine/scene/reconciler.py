@@ -351,6 +351,7 @@ class Reconciler:
         """Locate an old `track` again, if `joint` is a rise since `start` that it lacks."""
         is_large = joint.estimate.strength_cps > (MIN_RISE_RATIO - 1) * track.estimate.strength_cps
         is_new = start[0] > self._state.changes[track.change_id].start[1] + SIMULTANEOUS_S
+        is_new = is_new and start[1] > track.found_s  # a growth may have led to that track
         if not (is_large and is_new) or self._registry.is_remote(track) or self._is_accepted(track):
             return False
         if is_changed := self._tracker.change(track, start, track.estimate.point, fit):
