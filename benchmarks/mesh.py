@@ -21,6 +21,8 @@ from gammamesh.model.config import Config
 from gammamesh.planning.topology.regions import plan_regions
 from gammamesh.protocol.mesh.detector import DetectorStation
 from gammamesh.protocol.mesh.gateway import MeshGateway
+from gammamesh.protocol.mesh.gateway_downlink import GatewayDownlink
+from gammamesh.protocol.mesh.transmitter import Transmitter
 from gammamesh.simulator.ground_truth.layouts import generate_site
 from tests.protocol.mesh.region import DEFAULT, HARSH, Region, plan_points, plan_region
 
@@ -38,7 +40,8 @@ def plan_harbor_region(seed):
 LAYOUTS = {
     "grid": lambda seed: plan_region(10, 10, 39.0, seed),
     "harbor": plan_harbor_region,
-    "fence": lambda seed: plan_region(100, 1, 39.0, seed),
+    "fence": lambda seed: plan_region(44, 1, 39.0, seed),
+    "spread": lambda seed: plan_region(10, 10, 39.0, seed, is_spread=True),
 }
 
 
@@ -123,16 +126,16 @@ def measure_outage(layout, config, seed, outage_s=600):
 
 
 def measure_cpu(seed, duration_s=120):
-    """Time the calls into the mesh, with their `Radio.send` calls and the timer's own cost."""
+    """Time the calls into the mesh, with their calls of the radio and the timer's own cost."""
     region = Region(LAYOUTS["grid"](seed), DEFAULT, seed, is_checked=False)
     region.run_for(WARM_UP_S)
     elapsed_s, call_counts = Counter(), Counter()
 
     def time_methods(owner, *names):
         def wrap(name, method):
-            def run_timed(*arguments):
+            def run_timed(*arguments, **options):
                 started_at = time.perf_counter()
-                result = method(*arguments)
+                result = method(*arguments, **options)
                 elapsed_s[owner, name] += time.perf_counter() - started_at
                 call_counts[owner, name] += 1
                 return result
@@ -143,10 +146,14 @@ def measure_cpu(seed, duration_s=120):
 
     with (
         time_methods(DetectorStation, "record_count", "receive", "poll"),
+        time_methods(Transmitter, "_fill_frame"),
         time_methods(MeshGateway, "receive", "poll"),
+        time_methods(GatewayDownlink, "_fill_frame"),
     ):
         region.run_for(duration_s)
-    detector_s = sum(value for key, value in elapsed_s.items() if key[0] is DetectorStation)
+    detector_s = sum(
+        value for key, value in elapsed_s.items() if key[0] in (DetectorStation, Transmitter)
+    )
     receive = MeshGateway, "receive"
     return {
         "detector_us_per_s": [1e6 * detector_s / duration_s / len(region.detectors)],

@@ -46,6 +46,12 @@ class RegionAuthenticator:
             ]
             for slot, generation in plan.slot_generations.items()
         }
+        self._sole_taggers = {
+            slot: taggers[0].compute_count_tag
+            for slot, taggers in self._taggers.items()
+            if len(taggers) == 1 and slot not in self._revoked_taggers
+        }
+        """The slots that have had only one key, so that a right tag needs no further check."""
         self._ambiguous_times_s: dict[tuple[int, int], int] = {}
         self._slots = {plan.layout.detectors[slot].index: slot for slot in slots}
         self._forgery_timeouts: dict[int, float] = {}
@@ -69,18 +75,14 @@ class RegionAuthenticator:
 
         A tag that is also a revoked key's proves nothing: its holder can try without a report.
         """
-        selected, has_one_key = [], len(self._region_keys) == 1
+        selected, sole_taggers = [], self._sole_taggers
         for slot, time_s, tagged_count in readings:
             count, tag = split_tagged_count(tagged_count)
-            is_plain = has_one_key and slot not in self._revoked_taggers
-            if not (is_plain and tag == self._taggers[slot][0].compute_count_tag(time_s, count)):
-                compute_tag = methodcaller("compute_count_tag", time_s, count)
-                if not self._verify_tag(peer, slot, tag, compute_tag, now):
-                    continue
-                if tag in map(compute_tag, self._revoked_taggers.get(slot, ())):
-                    self._ambiguous_times_s[peer, slot] = time_s
-                    continue
-            selected.append((slot, time_s, count))
+            compute_tag = sole_taggers.get(slot)
+            if (compute_tag and tag == compute_tag(time_s, count)) or self._verify_count(
+                peer, (slot, time_s, count), tag, now
+            ):
+                selected.append((slot, time_s, count))
         return [] if self.is_forging(peer, now) else selected
 
     def verify_answer(self, peer: int, answer: Query, now: float) -> bool:
@@ -111,6 +113,15 @@ class RegionAuthenticator:
         proof = AckProof(witness, ack.time_correction_s, ack.epoch if nonce else None)
         tag = self._select_ack_tagger(slot_ack.slot).compute_ack_tag(slot_ack, proof, nonce)
         return slot_ack._replace(proof=proof._replace(tag=tag)) if tag else slot_ack
+
+    def _verify_count(self, peer: int, reading: Reading, tag: int, now: float) -> bool:
+        slot, time_s, count = reading
+        compute_tag = methodcaller("compute_count_tag", time_s, count)
+        if not self._verify_tag(peer, slot, tag, compute_tag, now):
+            return False
+        if is_ambiguous := tag in map(compute_tag, self._revoked_taggers.get(slot, ())):
+            self._ambiguous_times_s[peer, slot] = time_s
+        return not is_ambiguous
 
     def _select_ack_tagger(self, slot: int) -> Tagger:
         """Return each possible key in turn: a detector sends no tag before its first proof."""
