@@ -95,7 +95,6 @@ def test_a_source_in_the_last_readings_of_stopped_counters_alarms(seed):
     assert math.dist(point, (source.x_m, source.y_m)) < 25
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="journal/bug-last-late-readings-never-cited.md")
 def test_a_source_in_the_last_readings_of_stopped_counters_has_its_strength():
     strengths_cps = [
         list_sources_in_last_readings(seed, (95, 95))[0].strength_cps for seed in range(4)
@@ -183,3 +182,9 @@ def test_a_standing_source_in_the_outage_of_a_moving_one_is_located(passage, sta
     site.add_source(*stay)
     sources = [source for item in replay_with_outage(site, *outage) for source in item.sources]
     assert any(math.dist(stay[0], (s.x_m, s.y_m)) < 25 and not s.is_moving for s in sources)
+
+
+def test_a_brief_source_whose_first_second_is_withheld_alarms_in_a_replay():
+    site = SyntheticSite(330, 4)
+    site.add_source((195, 190), 40.0, 964, 969)
+    assert len(list_incidents(site.replay()[1])) == 1

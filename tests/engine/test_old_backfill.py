@@ -11,9 +11,6 @@ from tests.engine.synthetic import START_S, SyntheticSite, build_layout, list_in
 CUT_S, RECONNECTED_S = START_S + 50, START_S + 2700
 POINTS = [(70, 70), (200, 70), (70, 200), (175, 175), (135, 120), (60, 135)]
 CORNER = (250, 250)
-OPEN_BUG = pytest.mark.xfail(
-    raises=AssertionError, reason="journal/bug-old-backfill-repeats-alarms.md"
-)
 
 
 def create_site(seed):
@@ -65,14 +62,8 @@ def test_a_distant_detectors_backfill_repeats_no_alarm_of_a_passage():
     assert not list_incidents(after)
 
 
-@pytest.mark.parametrize(
-    ("seed", "strength_cps"),
-    [
-        *((seed, 15.0) for seed in range(3)),
-        (0, 7.0),
-        *(pytest.param(seed, 7.0, marks=OPEN_BUG) for seed in (1, 2)),
-    ],
-)
+@pytest.mark.parametrize("strength_cps", [7.0, 15.0])
+@pytest.mark.parametrize("seed", range(3))
 def test_a_source_that_only_the_old_backfill_shows_alarms(seed, strength_cps):
     site, point = create_site(seed), (230, 230)
     site.add_source(point, strength_cps, CUT_S + 100, CUT_S + 160)
@@ -83,7 +74,6 @@ def test_a_source_that_only_the_old_backfill_shows_alarms(seed, strength_cps):
     assert any(math.dist(point, (source.x_m, source.y_m)) < 25 for source in sources)
 
 
-@OPEN_BUG
 def test_the_nearest_detectors_backfill_repeats_no_alarm():
     site = create_site(0)
     site.add_source(POINTS[0], 30.0, CUT_S + 50, CUT_S + 110)

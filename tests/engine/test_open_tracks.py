@@ -2,13 +2,9 @@
 
 import math
 
-import pytest
-
 from tests.engine.builders.backfill import add_passing_source, replay_with_outage
 from tests.engine.builders.parked_source import PARKED_S, add_parking_source
 from tests.engine.synthetic import SyntheticSite, list_incidents
-
-KNOWN_ISSUE = pytest.mark.xfail(raises=AssertionError, reason="see the README", strict=True)
 
 
 def test_a_strong_source_that_drives_in_from_afar_leaves_no_incident_outside():
@@ -24,7 +20,6 @@ def test_a_passage_whose_first_heading_is_wrong_has_one_incident():
     assert len(list_incidents(replay_with_outage(site, 1040, 1167))) == 1
 
 
-@KNOWN_ISSUE
 def test_a_source_that_another_passes_in_an_outage_is_located():
     site, point = SyntheticSite(400), (166, 276)
     add_passing_source(site, (-39, 329), (6.6, -2.1), 19.0, 1062, 64)

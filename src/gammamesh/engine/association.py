@@ -41,12 +41,8 @@ OUTSIDE_ERROR_RATIO = 0.6
 """[tuned] The position error per metre outside the bounds, of an estimate from one side."""
 SETTLING_S = 45
 """[tuned] A source that has been seen for less than this may be moving."""
-MAX_VELOCITY_ERROR = 0.5
-"""[tuned] Of a course, relative to its speed."""
 MAX_UNTRACKED_S = 180
 """[tuned] The longest interruption after which a track continues an incident."""
-MIN_HEADING_COSINE = 0.8
-"""[tuned] Between two fits of one straight path."""
 ONSET_ERROR_S = 8
 """[tuned] Of an estimated onset."""
 MAX_STRENGTH_RATIO = 4.0
@@ -234,70 +230,6 @@ def is_separate(geometry: Geometry, track: Track, report: Source) -> bool:
     lower_cps, higher_cps = sorted((estimate.strength_cps, report.strength_cps))
     are_standing = track.state is TrackState.STANDING and not report.is_moving
     return are_standing and is_distant and higher_cps < MAX_STRENGTH_RATIO**2 * lower_cps
-
-
-def is_one_passage(geometry: Geometry, track: Track, other: Track) -> bool:
-    """Return whether late readings showed one of the tracks briefly on the path of the other.
-
-    A backfill delivers the parts of a passage in any order.
-    """
-    if all(item.first_s >= item.found_s - LATE_S for item in (track, other)):
-        return False
-    if _were_seen_apart(geometry, track, other):
-        return False
-    return _is_on_path(geometry, track, other) or _is_on_path(geometry, other, track)
-
-
-def _were_seen_apart(geometry: Geometry, track: Track, other: Track) -> bool:
-    """Return whether both tracks were followed in the same seconds, and never near each other."""
-    if not (track.first_course and other.first_course):
-        return False
-    ends = [(track.first_course, track), (other.first_course, other)]
-    first_s = max(course.time_s for course, _ in ends)
-    times_s = np.arange(first_s, min(track.last_s, other.last_s) + 1)
-    paths_m = [
-        np.interp(times_s, (a.time_s, b.last_s), (complex(*a.point), complex(*b.estimate.point)))
-        for a, b in ends
-    ]
-    distances_m = np.abs(paths_m[0] - paths_m[1])
-    return bool(len(times_s) and distances_m.min() > PEAK_REACH * geometry.spacing_m)
-
-
-def _is_on_path(geometry: Geometry, track: Track, moving: Track) -> bool:
-    if (course := moving.first_course) is None or (citation := track.citation) is None:
-        return False
-    first_s, last_s, speed_m_s = citation.first_s, track.last_s, course.get_speed_m_s()
-    max_extent_m = 2 * (geometry.spacing_m + track.estimate.radius_m)
-    # A fit to a part of a backfill can span unread seconds. The source may have stood through
-    # those, so the course must match the read ones without a tolerance for its velocity.
-    is_brief = speed_m_s * (last_s - first_s) <= max_extent_m
-    if not is_brief and (read := citation.trim()):
-        first_s, last_s = read.first_s, read.last_s
-    if speed_m_s * (last_s - first_s) > max_extent_m:
-        return False  # it stood for longer than the source takes to pass
-    if (own := track.first_course) and np.dot(own.velocity_m_s, course.velocity_m_s) < (
-        MIN_HEADING_COSINE * own.get_speed_m_s() * speed_m_s
-    ):
-        return False
-    if not _has_similar_strength(course.strength_cps, track):
-        return False
-    for time_s in range(first_s, last_s + 1):
-        travel_m = speed_m_s * abs(time_s - course.time_s) * is_brief
-        error_m = math.dist(course.get_point(time_s), track.estimate.point)
-        if abs(time_s - course.time_s) < MAX_UNTRACKED_S and _is_near_path(
-            geometry, error_m, travel_m
-        ):
-            return True
-    return False
-
-
-def _is_near_path(geometry: Geometry, error_m: float, travel_m: float) -> bool:
-    return error_m < geometry.spacing_m + MAX_VELOCITY_ERROR * travel_m
-
-
-def _has_similar_strength(strength_cps: float, track: Track) -> bool:
-    ratio = track.estimate.strength_cps / strength_cps
-    return 1 / MAX_STRENGTH_RATIO < ratio < MAX_STRENGTH_RATIO
 
 
 def is_same_stay(geometry: Geometry, source: Source, track: Track) -> bool:

@@ -11,6 +11,7 @@ from msgspec import Struct
 
 from gammamesh.engine.arrays import Point, Span
 from gammamesh.engine.track import Track, TrackState
+from gammamesh.engine.trails import Segment
 from gammamesh.model.decision import Cause, Decision, EndReason, Source
 
 SUFFIXES_PER_EPOCH = 1000
@@ -121,7 +122,7 @@ class Incident(Struct, eq=False, kw_only=True, omit_defaults=True, weakref=True)
 
     `record` is its entry in the region's newest decision, and `report` its entry in a neighbor's.
     `source` is the newest of both, and outlasts them, as does `moving_source`, the newest in which
-    it moved.
+    it moved. `trail` is where its source was seen.
     """
 
     state: State = State.SUSPECT
@@ -135,6 +136,7 @@ class Incident(Struct, eq=False, kw_only=True, omit_defaults=True, weakref=True)
     moving_source: Source | None = None
     merged_into: str | None = None
     acceptance_key: int | None = None
+    trail: list[Segment] = []
 
     @property
     def live_track(self) -> Track | None:

@@ -65,7 +65,6 @@ class MoverTracker:
         estimate = assume_estimate(self._geometry, course.point, course.strength_cps)
         track = self._tracker.create_track(estimate, course.since_s, course.time_s - 1)
         self.move(track, (course.since_s, course.since_s + 1), course, fit)
-        track.first_course = track.course or course
         return track
 
     def move(self, track: Track, span: Span, course: Course, fit: Fit) -> None:

@@ -15,9 +15,9 @@ RETENTION_S = 640
 LATE_S = 16
 """A reading that is older than this when it arrives is tested as of its own time."""
 
-FILL_PAUSE_S, FILL_TIMEOUT_S, FILLED_SHARE = 6, 64, 0.8
-"""[tuned] A backfill is filling a page until it pauses or lasts this long, or the page has this
-share of its readings. A region's detectors deliver a run of 48 s each in about 48 s."""
+FILL_PAUSE_S, FILL_TIMEOUT_S = 6, 64
+"""[tuned] A backfill is filling an incomplete page until it pauses or lasts this long. A region's
+detectors deliver a run of 48 s each in about 48 s."""
 
 RESTORED_PAGE_COUNT = 8
 """Pages are restored in aligned groups of this many, because each read of the archive is slow."""
@@ -118,10 +118,9 @@ def join_pages(
 
 
 def _is_partial(counts: Counts) -> bool:
-    """Return whether the seconds that have any reading have under FILLED_SHARE of them."""
-    reading_counts = np.count_nonzero(counts >= 0, axis=1)
-    expected_count = np.count_nonzero(reading_counts) * counts.shape[1]
-    return bool(reading_counts.sum() < FILLED_SHARE * expected_count)
+    """Return whether a second has some of its readings, and not all."""
+    is_read = counts >= 0
+    return bool((is_read.any(axis=1) != is_read.all(axis=1)).any())
 
 
 class ReadingStore:
@@ -138,16 +137,13 @@ class ReadingStore:
         self.late_pages: set[int] = set()
         self.deferred_pages: set[int] = set()
         """Those of `late_pages` that await only a deferred test, with no late reading since."""
-        self.has_deferred_tests = False
         self.oldest_write_s = NEVER_S
         self._written_s: dict[int, int] = {}
         """When each page last got a late reading or was restored, even if it stayed empty."""
         self._filling_since_s: dict[int, int] = {}
-        """When each of `late_pages` became one."""
+        """Since when each page that is filling has waited for its test."""
         self._partial_pages: set[int] = set()
         """Those that a late reading has opened. Their other readings may have been dropped."""
-        self._restored_pages: dict[int, Counts] = {}
-        """The readings of `pages` that `restore_readings` stored."""
 
     def add_readings(self, slots: Indexes, times_s: Indexes, counts: Indexes, now_s: int) -> None:
         for number in np.unique(times_s // PAGE_S).tolist():
@@ -160,19 +156,21 @@ class ReadingStore:
 
     def list_filling_pages(self, is_counted: Flags, now_s: int) -> set[int]:
         """Return the late pages in which the slots `is_counted` are about to get more readings."""
-        since_s = self._filling_since_s
-        self._filling_since_s = {number: since_s.get(number, now_s) for number in self.late_pages}
-        return {
-            number
-            for number, first_s in self._filling_since_s.items()
+        since_s = {number: self._filling_since_s.get(number, now_s) for number in self.late_pages}
+        self._filling_since_s = {
+            number: first_s
+            for number, first_s in since_s.items()
             if now_s < min(first_s + FILL_TIMEOUT_S, self._written_s.get(number, 0) + FILL_PAUSE_S)
+            and number in self.pages
             and _is_partial(self.pages[number][:, is_counted])
         }
+        return set(self._filling_since_s)
 
     def is_filling(self, span: Interval, now_s: int) -> bool:
-        """Return whether a page of `span` got a late reading within FILL_PAUSE_S."""
+        """Return whether a page of `span` is late, or got a late reading within FILL_PAUSE_S."""
         numbers = range(span[0] // PAGE_S, (span[1] - 1) // PAGE_S + 1)
-        return any(now_s < self._written_s.get(number, 0) + FILL_PAUSE_S for number in numbers)
+        written_s = max(self._written_s.get(number, 0) for number in numbers)
+        return now_s < written_s + FILL_PAUSE_S or not self.late_pages.isdisjoint(numbers)
 
     def take_dropped_spans(self, margin_page_count: int, now_s: int) -> list[Interval]:
         """Return the seconds within `margin_page_count` of a late page that may have been dropped.
@@ -202,19 +200,8 @@ class ReadingStore:
         """Store readings that were added and tested before, so they count as no change."""
         for number in np.unique(times_s // PAGE_S).tolist():
             page = self._open_page(number)
-            is_missing = page < 0
             oldest_s = _store_readings(page, number * PAGE_S, slots, times_s, counts)
             self.oldest_write_s = min(self.oldest_write_s, oldest_s)
-            restored = self._restored_pages.get(number, np.int32(NO_READING))
-            self._restored_pages[number] = np.where(is_missing, page, restored)
-
-    def measure_new_share(self, first_s: int, end_s: int, weights: Floats) -> float:
-        """Return the highest share of `weights` [slots] that is not restored, in any second."""
-        total, restored = (
-            (join_pages(pages.get, first_s, end_s, end_s, self._slot_count) >= 0) @ weights
-            for pages in (self.pages, self._restored_pages)
-        )
-        return float(np.max(1 - restored[total > 0] / total[total > 0])) if total.any() else 1.0
 
     def add_counts(self, first_s: int, counts: Counts, now_s: int) -> None:
         for number in range(first_s // PAGE_S, (first_s + len(counts) - 1) // PAGE_S + 1):
@@ -251,7 +238,6 @@ class ReadingStore:
         ]
         for number in expired:
             del self.pages[number]
-            self._restored_pages.pop(number, None)
         self._partial_pages.difference_update(expired)
         self._written_s = {key: s for key, s in self._written_s.items() if s > oldest_s}
         return expired

@@ -1,5 +1,7 @@
 """The review of one second: the engine's parts, and the order in which they run."""
 
+from collections.abc import Callable
+
 import numpy as np
 
 from gammamesh.engine import smoother
@@ -16,7 +18,6 @@ from gammamesh.engine.fit import get_typical_strength
 from gammamesh.engine.history import FINE_PAGE_COUNT, Fit, History
 from gammamesh.engine.identity import IncidentRegistry
 from gammamesh.engine.incidents import Incidents
-from gammamesh.engine.late_review import LateReview
 from gammamesh.engine.long_term_baseline import LongTermBaseline
 from gammamesh.engine.long_term_reviewer import LongTermReviewer
 from gammamesh.engine.motion import MotionTest
@@ -79,11 +80,11 @@ class SecondReview:
         self._tracker = tracker
         registry = IncidentRegistry(geometry, own, tracker)
         self.incidents = incidents = Incidents(layout, geometry, own, tracker, registry)
-        scene = Reconciler(tables, history, tracker, registry, quarantines)
+        self.scene = scene = Reconciler(tables, history, tracker, registry, quarantines)
         alarm_test = AlarmTest(geometry, thresholds, history, screen, classifier)
         rivals = RivalChanges(geometry, own, history, quarantines, alarm_test)
         self._provisional = ProvisionalChanges(geometry, history, quarantines)
-        self._reviewer = Reviewer(
+        self.reviewer = Reviewer(
             geometry,
             thresholds,
             own,
@@ -99,7 +100,6 @@ class SecondReview:
             motion,
             scene,
         )
-        self._late_review = LateReview(history, self._reviewer, geometry.own)
         long_term = LongTermBaseline(geometry, own, history)
         self._long_term_reviewer = LongTermReviewer(
             tables, own, long_term, meter, tracker, incidents
@@ -132,7 +132,7 @@ class SecondReview:
                 is_excluded=False, limit_cps=None, cause=cause
             )
 
-    def review_second(self, *, is_leader: bool) -> None:
+    def review_second(self, review_late_pages: Callable[[], None]) -> None:
         """Review the second `time_s`. At the end of a page, also verify onsets and merge bins."""
         state, history, end_s = self._state, self.history, self.time_s + 1
         is_page_end = end_s % PAGE_S == 0
@@ -165,19 +165,19 @@ class SecondReview:
         self.incidents.dequeue_due_reports(self.fit)
         self._provisional.withdraw_outdated()
         restore_estimates(state, self.geometry, self._tracker.assume_estimate)
-        self._late_review.review_pages(is_leader=is_leader)
+        review_late_pages()
         if history.store.late_pages:  # a backfill comes in parts, so more is likely to follow
             self.backlog_end_s = end_s + PAGE_S
         coarse = fit = history.fit(end_s, is_fine=not is_page_end)
-        fit = self._reviewer.review(fit, is_fine=not is_page_end)
+        fit = self.reviewer.review(fit, is_fine=not is_page_end)
         if self._removals.review_drops(fit):
             coarse = history.fit(end_s, is_fine=False)
-            fit = self._reviewer.review(coarse, is_fine=False)
+            fit = self.reviewer.review(coarse, is_fine=False)
         if self._long_term_reviewer.review(fit):
             fit = history.fit(end_s, is_fine=True)
         adopt_acceptances(state, self.geometry, self.incidents.neighbors.list_watched_keys())
         restore_estimates(state, self.geometry, self._tracker.assume_estimate)
-        self.suspicions.update(self._reviewer.suspect, fit)
+        self.suspicions.update(self.reviewer.suspect, fit)
         self.incidents.update()
         watched = sum(
             (
@@ -187,8 +187,8 @@ class SecondReview:
             ),
             np.zeros(self.geometry.slot_count),
         )
-        self.screen.restart(fit, self._reviewer.examined, np.minimum(watched, 1))
-        self.fit, self.due_s = fit, min(self._reviewer.due_s, self.incidents.get_recheck_s())
+        self.screen.restart(fit, self.reviewer.examined, np.minimum(watched, 1))
+        self.fit, self.due_s = fit, min(self.reviewer.due_s, self.incidents.get_recheck_s())
         if is_page_end:
             if fit is not coarse:
                 coarse = history.fit(end_s, is_fine=False)
@@ -242,5 +242,5 @@ class SecondReview:
                 list_strong_starts(self._state, self._config.target_strength_cps)
             ),
             has_unscored_readings=self.time_s < self.backlog_end_s,
-            has_unresolved_drop=self._reviewer.has_unresolved_drop,
+            has_unresolved_drop=self.reviewer.has_unresolved_drop,
         )

@@ -131,17 +131,6 @@ class SourceMeter:
         variances += (errors * is_read).sum(axis=0) / is_read.sum(axis=0).clip(1)
         return Seconds(first_s, excess, is_read, rates_cps + MIN_NOISE_CPS, variances)
 
-    def find_arrival_s(self, track: Track, fit: Fit, first_s: int, end_s: int) -> int:
-        """Return the onset of `track` up to `end_s`: `first_s`, unless the counts refute that."""
-        seconds = self.measure_seconds(track, fit, first_s, end_s)
-        weights = seconds.is_read * track.signal / (seconds.variances + track.signal)
-        scores, informations = (
-            (weights * values).sum(axis=1)[::-1].cumsum()[::-1]
-            for values in (seconds.excess, track.signal)
-        )
-        nats = scores.clip(0) ** 2 / (2 * informations + 1e-30)
-        return first_s + int(nats.argmax()) * bool(nats.max() > nats[0] + PARAMETERS.support_nats)
-
     def repeat_fit(self, fit: Fit) -> Fit:
         """Fit the bins of `fit` again, with the changes as they are now."""
         return self._history.repeat_fit(fit)

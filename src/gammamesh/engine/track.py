@@ -2,10 +2,9 @@
 
 from enum import StrEnum
 
-import numpy as np
 from msgspec import Struct, field
 
-from gammamesh.engine.arrays import Floats, Point, Span
+from gammamesh.engine.arrays import Floats, Span
 from gammamesh.engine.changes import Change
 from gammamesh.engine.course import Course
 from gammamesh.engine.evidence import CitedReadings
@@ -29,7 +28,6 @@ class Track(Struct, eq=False, kw_only=True):
     `course` is set while it moves, and `path` from its next review on. `earlier_change_ids` are its
     past positions and passages, and `passage_ids` those that `path` still revises, by page.
     `steps_cps` [slots] is the excess beside its path that no accepted change explains yet.
-    `first_course` is the path on which it, or another part of its passage, was found.
     `is_doubtful`: it may be the fringe of a larger source whose own readings are late.
     `is_companion`: the scene has found it to be a source of its own, beside all others.
     `is_external`: it was taken from a neighbor's report or the log, not found in these counts.
@@ -57,7 +55,6 @@ class Track(Struct, eq=False, kw_only=True):
     offsets_cps: Floats | None = None
     risen_s: int = 0
     compared_s: int = 0
-    first_course: Course | None = None
     path: Path | None = None
     steps_cps: Floats | None = None
     passage_ids: dict[int, int] = field(default_factory=dict)
@@ -70,16 +67,3 @@ class Track(Struct, eq=False, kw_only=True):
         own = [changes[key] for key in changes.keys() & {self.change_id, *self.earlier_change_ids}]
         first_s = min([self.first_s, *(change.start[0] for change in own)])
         return first_s, max([self.last_s, *(change.end[1] for change in own if change.end)])
-
-    def interpolate_position(self, changes: dict[int, Change], time_s: int) -> Point:
-        """Return where it was at `time_s`: on its recorded path if it was found moving."""
-        if (course := self.first_course) is None or time_s >= self.last_s:
-            return self.estimate.point
-        if time_s <= course.time_s:
-            return course.get_point(max(time_s, course.since_s))
-        own = [changes[key] for key in changes.keys() & {self.change_id, *self.earlier_change_ids}]
-        waypoints = {change.start[1]: change.point for change in own}
-        waypoints |= {course.time_s: course.point, self.last_s: self.estimate.point}
-        times_s = sorted(waypoints)
-        point = np.interp(time_s, times_s, [complex(*waypoints[key]) for key in times_s])
-        return float(point.real), float(point.imag)

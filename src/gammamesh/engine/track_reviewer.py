@@ -9,7 +9,7 @@ from gammamesh.engine.history import Fit
 from gammamesh.engine.incidents import REVISION_S, Incidents
 from gammamesh.engine.mover_tracker import MoverTracker
 from gammamesh.engine.parameters import PARAMETERS
-from gammamesh.engine.readings import PAGE_S, ReadingStore
+from gammamesh.engine.readings import PAGE_S
 from gammamesh.engine.rivals import RivalChanges
 from gammamesh.engine.scene.reconciler import Reconciler
 from gammamesh.engine.source_changes import (
@@ -49,9 +49,8 @@ class TrackReviewer:
         rivals: RivalChanges,
         change_test: ChangeTest,
         scene: Reconciler,
-        store: ReadingStore,
     ) -> None:
-        self._scene, self._store = scene, store
+        self._scene = scene
         self._state = state
         self._tracker = tracker
         self._movers = movers
@@ -68,7 +67,6 @@ class TrackReviewer:
             track
             for track in self._state.tracks
             if track.state is TrackState.STANDING
-            and not self._is_deferred(track)
             and (
                 fit.end_s % PAGE_S == 0
                 or not self.is_foreign(track)
@@ -83,11 +81,7 @@ class TrackReviewer:
     def refine(self, track: Track, fit: Fit) -> None:
         if track.state is TrackState.MOVING:
             self._schedule(STEP_S)
-        if self._incidents.is_revisable(track):
-            self._tracker.revise_past_source(track, fit)
         if track.state is not TrackState.STANDING or self.is_foreign(track):
-            return
-        if self._is_deferred(track):
             return
         incidents, tracker = self._incidents, self._tracker
         age_s = self._state.time_s - max(track.found_s, track.changed_s)
@@ -108,10 +102,6 @@ class TrackReviewer:
 
     def is_foreign(self, track: Track) -> bool:
         return self._incidents.has_incident(track) and self._incidents.is_remote(track)
-
-    def _is_deferred(self, track: Track) -> bool:
-        """Another source in the untested late pages would pass for a change of a past one."""
-        return self._store.has_deferred_tests and is_past(track)
 
     def _resume(self, track: Track, fit: Fit) -> bool:
         """Return whether later counts refute the end of an own source, and track it again if so."""

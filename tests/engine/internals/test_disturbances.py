@@ -16,7 +16,7 @@ def test_an_overdue_rise_that_stands_out_at_no_detector_gets_a_change_that_takes
     monitor = site.create_monitor(counts)
     history, reviewer, slots = (
         monitor._review.history,
-        monitor._review._reviewer,
+        monitor._review.reviewer,
         find_nearest(site, POINT, 9),
     )
     history.store.add_counts(START_S, counts[START_S:], 0)

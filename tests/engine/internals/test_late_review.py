@@ -3,8 +3,8 @@
 from gammamesh.engine.history import History
 from tests.engine.builders.late_review import start_backfill
 
-MAX_FIT_COUNT = 60
-"""Of past seconds, in one call. Each takes up to 30 ms, and the election timeout is 3 s."""
+MAX_FIT_COUNT = 30
+"""Of past seconds, in one call of a follower."""
 
 
 def test_a_follower_tests_a_backfill_in_short_calls(monkeypatch):
@@ -12,7 +12,7 @@ def test_a_follower_tests_a_backfill_in_short_calls(monkeypatch):
     fit_counts, fit_history = [], History.fit
 
     def count_fit(history, end_s, *, is_fine):
-        fit_counts[-1] += end_s <= history.state.time_s
+        fit_counts[-1] += end_s <= monitor.time_s
         return fit_history(history, end_s, is_fine=is_fine)
 
     monkeypatch.setattr(History, "fit", count_fit)

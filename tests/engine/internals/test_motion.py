@@ -67,7 +67,7 @@ def test_a_strong_fit_corrects_a_course_that_only_its_fringe_sustains():
     monitor.advance(ONSET_S + 1)
     (track,) = monitor._state.tracks
     track.estimate = track.estimate._replace(point=(135.0, 215.0), strength_cps=8, radius_m=5)
-    monitor._review._reviewer._tracker.start_motion(track, (0.0, 0.0))
+    monitor._review.reviewer._tracker.start_motion(track, (0.0, 0.0))
     (source,) = monitor.advance(ONSET_S + 12)[-1].sources
     assert math.dist((source.x_m, source.y_m), point) < 15
     assert source.strength_cps == pytest.approx(1100, rel=0.4)

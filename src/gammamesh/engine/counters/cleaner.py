@@ -5,7 +5,7 @@ from typing import NamedTuple
 import numpy as np
 
 from gammamesh.engine.arrays import NEVER_S, Counts
-from gammamesh.engine.counters.codes import Codes, mask_faults
+from gammamesh.engine.counters.codes import WITHHELD, Codes, mask_faults
 from gammamesh.engine.counters.stage import find_faults
 from gammamesh.engine.geometry import Geometry
 from gammamesh.engine.readings import PAGE_S, ReadingStore
@@ -67,6 +67,10 @@ class Cleaner:
         if end_s - first_s == PAGE_S:
             return self._judge_page(first_s // PAGE_S, end_s)
         return self._judge_seconds(first_s, end_s, end_s, is_growing=False)
+
+    def is_withholding(self, end_s: int) -> bool:
+        """Return whether a reading of the second before `end_s` awaits the following ones."""
+        return bool((self._judge_page((end_s - 1) // PAGE_S, end_s).codes[-1] == WITHHELD).any())
 
     def read_counts(
         self,
