@@ -5,6 +5,7 @@ import math
 import numpy as np
 import pytest
 
+from gammamesh.model.decision import Verdict
 from tests.engine.builders.backfill import add_passing_source
 from tests.engine.synthetic import START_S, SyntheticSite, list_incidents
 
@@ -67,3 +68,41 @@ def test_a_source_off_the_lane_of_a_truck_that_has_left_gets_a_new_id(seed):
     (truck_id,) = list_incidents(item for item in decisions if item.time_s < ONSET_S)
     (source_id,) = list_ids_near(decisions, point, site.end_s, 30)
     assert source_id != truck_id
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_a_source_that_a_strong_one_outshines_is_never_clear_and_alarms_afterwards(seed):
+    site = SyntheticSite(620, seed)
+    point = site.generator.uniform(180, 220, 2)
+    add_passing_source(site, np.add(point, (-30, -90)), (0, 1.2), 200.0, ONSET_S - 60, 160)
+    site.add_source(point, 3.5, ONSET_S)
+    decisions = site.replay()[1]
+    assert all(item.verdict is not Verdict.CLEAR for item in decisions if item.time_s > ONSET_S)
+    (source,) = decisions[-1].sources
+    assert math.dist((source.x_m, source.y_m), point) < 25
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_a_walker_who_pauses_beside_a_detector_gets_none_quarantined(seed):
+    site = SyntheticSite(320, seed)
+    point = np.add(site.points[44], (6, 4))
+    site.add_source(point, 20.0, START_S + 40, ONSET_S)
+    add_passing_source(site, point, (0.9, 0.3), 20.0, ONSET_S, 120)
+    monitor, decisions = site.replay()
+    assert len(list_incidents(decisions)) == 1
+    moving_s = next(item.time_s for item in decisions if any(s.is_moving for s in item.sources))
+    assert ONSET_S < moving_s <= ONSET_S + 35
+    assert monitor.get_health().quarantined_slots == ()
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_two_sources_whose_paths_cross_keep_their_ids(seed):
+    site = SyntheticSite(291, seed)
+    add_passing_source(site, (50, 190), (3.0, 0.0), 25.0, ONSET_S - 10, 101)
+    add_passing_source(site, (200, 40), (0.0, 3.0), 10.0, ONSET_S - 10, 101)
+    decisions = site.replay()[1]
+    assert len(list_incidents(decisions)) == len(decisions[-1].sources) == 2
+    (incident,) = list_ids_near(decisions, (90, 190), ONSET_S + 20, 40)
+    assert [
+        source.x_m > 300 for source in decisions[-1].sources if source.incident == incident
+    ] == [True]

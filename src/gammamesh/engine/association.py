@@ -168,9 +168,12 @@ def measure_mismatch(geometry: Geometry, track: Track, source: Source, is_confir
     limit_m = min(max(estimate.radius_m + source.radius_m, spacing_m), MAX_MATCH_REACH * spacing_m)
     if not is_confirmed:
         limit_m += OUTSIDE_ERROR_RATIO * max(geometry.get_distance_outside_m(estimate.point), 0)
-    if source.is_moving or track.state is TrackState.MOVING:
+    point, path = estimate.point, track.path
+    if source.is_moving and path and track.is_followed and path.origin_s <= source.last_s:
+        point = path.get_point(source.last_s)
+    elif source.is_moving or track.state is TrackState.MOVING:
         limit_m += spacing_m
-    return math.dist(estimate.point, (source.x_m, source.y_m)) / limit_m
+    return math.dist(point, (source.x_m, source.y_m)) / limit_m
 
 
 def measure_report_mismatch(

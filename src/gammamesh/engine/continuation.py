@@ -3,7 +3,7 @@
     odds = p(time) p(position | time) p(strength) p(unseen) / (rate of new sources p(strength))
 
 An id carries its incident's history and an operator's response to it, so it continues only where
-those odds exceed MIN_NATS.
+those odds are clearly in its favor.
 """
 
 import math
@@ -24,8 +24,11 @@ from gammamesh.engine.smoother import REFERENCE
 from gammamesh.engine.state import EngineState
 from gammamesh.engine.track import Track, TrackState
 
-MIN_NATS = 0.5
-"""[tuned] A wrong id can silence an alarm, and a second id only adds one."""
+MOVING_NATS, STANDING_NATS, LISTED_NATS = 0.5, 1.3, 3.0
+"""[tuned] The odds that a moving and a standing track need, and what a listed one needs more.
+
+A wrong id can silence a threat, and a second id only adds an alarm.
+"""
 
 NEW_SOURCES_PER_S, LOG_STRENGTH_RANGE = 1.5e-6, 5.0
 """[spec] In a square of one spacing, in a district ten times as busy as a working port's mean, and
@@ -37,7 +40,7 @@ RETURN_SHARE, RETURN_S = 0.15, 30.0
 UNSEEN_MOTION_SHARE = 0.1
 """[tuned] Of the lost sources that were never seen to move: those that did."""
 
-SHIELDED_SHARE = 0.02
+SHIELDED_SHARE = 0.1
 """[tuned] Of the passages: those that are hidden from the detectors beside them."""
 
 ALARM_NATS = 35.0
@@ -51,6 +54,9 @@ COURSE_ERROR, MANEUVER_ERROR = 0.2, 0.5
 
 MIN_SPEED_M_S, TYPICAL_SPEED_M_S = 0.5, 5.0
 """[physics] What a source that seemed to rest may do, and one whose speed is unknown."""
+
+RADIUS_SQUARES = -2 * math.log(0.05)
+"""A 95% radius in units of the standard deviation, squared."""
 
 SAMPLE_COUNT = 8
 """The positions between two sightings at which a source's visibility is measured."""
@@ -109,6 +115,11 @@ def compute_continuation_nats(
     return math.log(density) - error**2 / 2 if density > 0 else IMPOSSIBLE
 
 
+def get_required_nats(track: Track, *, is_listed: bool) -> float:
+    nats = MOVING_NATS if track.state is TrackState.MOVING else STANDING_NATS
+    return nats + LISTED_NATS * is_listed
+
+
 def _get_last_sighting(state: EngineState, incident: Incident) -> Sighting:
     """Return the newest estimate. That of a source that stood holds until the source left."""
     source, track = incident.source, incident.track
@@ -145,7 +156,7 @@ def _compute_density(
     none, it may have started or stopped at any time.
     """
     offset_m = np.subtract(first.point, last.point)
-    variance_m2 = (last.radius_m**2 + first.radius_m**2 + geometry.spacing_m**2) / 4
+    variance_m2 = (last.radius_m**2 + first.radius_m**2 + geometry.spacing_m**2) / RADIUS_SQUARES
 
     def compute_normal(errors_m: Floats, sds_m: Floats) -> float:
         variances_m2 = variance_m2 + sds_m**2

@@ -8,10 +8,13 @@ import math
 
 import numpy as np
 
+from gammamesh.engine import smoother
 from gammamesh.engine.absence import CHANGE_ODDS
 from gammamesh.engine.arrays import Point, Span
 from gammamesh.engine.association import GRACE_S
+from gammamesh.engine.classifier import PEAK_REACH
 from gammamesh.engine.course import Course
+from gammamesh.engine.evidence import NORMAL_95
 from gammamesh.engine.fit import Estimate
 from gammamesh.engine.geometry import Geometry
 from gammamesh.engine.history import Fit, History
@@ -19,28 +22,46 @@ from gammamesh.engine.motion import MotionTest
 from gammamesh.engine.pacing import offer_pause
 from gammamesh.engine.parameters import PARAMETERS
 from gammamesh.engine.paths import CELL_SPACINGS
+from gammamesh.engine.quarantine import Quarantines
+from gammamesh.engine.readings import PAGE_S
+from gammamesh.engine.scene.path import Path
+from gammamesh.engine.scene.path_departure import REST_SPACINGS
 from gammamesh.engine.scene.priors import Priors
 from gammamesh.engine.source_meter import SourceMeter
 from gammamesh.engine.step_evidence import MAX_PATH_S
 from gammamesh.engine.track import Track, TrackState
 from gammamesh.engine.track_changes import assume_estimate
 from gammamesh.engine.track_paths import TrackPaths
-from gammamesh.engine.tracker import ESTIMATE_NATS, SETTLING_S, STEP_S, Tracker
+from gammamesh.engine.tracker import ESTIMATE_NATS, SETTLING_S, SIMULTANEOUS_S, STEP_S, Tracker
+from gammamesh.model.status import DetectorFault
 
 MAX_STEP_S = MAX_PATH_S // 4
 """[tuned] A source is followed through a longer interval in steps of this length."""
 
-SETTLING_SPACINGS = 0.3
-"""[tuned] A source that stays within this distance is at one position."""
+DISPLACEMENT_SQUARES = 11.0
+"""[tuned] A standing source whose shift has this chi-square is tested for a path."""
+
+MIN_RETEST_S = 4
+"""[spec] For the CPU: between the first two such tests. Each further interval is longer."""
+
+STEP_FAULTS = DetectorFault.HIGH, DetectorFault.LOW, DetectorFault.BURSTING
+"""What a source that passes a detector can be taken for."""
+
+PATH_NATS = 6.0
+"""[tuned] What the newest knots of a fitted path can gain from noise."""
 
 BRAKING_S = 12
 """[physics] A walker who has come within that distance of a position stands after this long."""
 
-CONCLUSIVE_NATS = 4 * ESTIMATE_NATS
-"""[tuned] A course with this much evidence replaces an estimate that it disagrees with."""
+CONCLUSIVE_NATS, MAX_ESTIMATE_AGE_S = 4 * ESTIMATE_NATS, 12
+"""[tuned] A course replaces an estimate that it has left behind: with this evidence, or by then."""
 
 READ_SHARE = 3 / 4
 """[physics] This share of the nearest detectors surrounds a source."""
+
+
+def _lacks_path(track: Track, fit: Fit) -> bool:
+    return track.path is None and track.course is not None and track.course.time_s <= fit.end_s
 
 
 class MoverTracker:
@@ -51,12 +72,15 @@ class MoverTracker:
         tracker: Tracker,
         meter: SourceMeter,
         motion: MotionTest,
+        quarantines: Quarantines,
         priors: Priors,
     ) -> None:
         self._geometry, self._history, self._state = geometry, history, history.state
         self._tracker = tracker
         self._meter = meter
         self._motion = motion
+        self._quarantines = quarantines
+        self._departure_tests: dict[Track, tuple[int, int]] = {}
         self._paths = TrackPaths(geometry, history, tracker.changes, priors)
 
     def add_moving_track(self, course: Course, fit: Fit) -> Track:
@@ -67,72 +91,150 @@ class MoverTracker:
         self.move(track, (course.since_s, course.since_s + 1), course, fit)
         return track
 
-    def move(self, track: Track, span: Span, course: Course, fit: Fit) -> None:
+    def accept_departure(self, track: Track, fit: Fit) -> bool:
+        """Follow a standing `track` if a path explains its counts. Return whether it does."""
+        change, end_s = self._state.changes[track.change_id], fit.end_s
+        due_s, interval_s = self._departure_tests.get(track, (0, MIN_RETEST_S))
+        is_plateau = track.estimate.saturated and not track.estimate.mode
+        if is_plateau or end_s < max(due_s, change.start[1] + STEP_S):
+            return False
+        self._departure_tests = {
+            t: v for t, v in self._departure_tests.items() if v[0] + PAGE_S > end_s
+        }
+        if self._score_displacement(track, fit, change.start[1]) < DISPLACEMENT_SQUARES:
+            return False
+        self._departure_tests[track] = end_s + interval_s, min(interval_s + STEP_S, PAGE_S)
+        first_s = max(change.start[1], end_s - MAX_PATH_S)
+        course, span = self._motion.propose_drift(track, fit, first_s), (first_s, first_s + 1)
+        if (path := self._paths.find_departure(track, course, span, fit)) is not None:
+            self.move(track, span, path.build_course(end_s, path.first_s), fit, path)
+        return path is not None
+
+    def _score_displacement(self, track: Track, fit: Fit, first_s: int) -> float:
+        """Return the highest chi-square of a recent step in the track's position or strength."""
+        is_recent = fit.edges_s[:-1] >= max(first_s, fit.end_s - MAX_PATH_S)
+        scores, informations = fit.outputs[is_recent, : smoother.INFORMATION + 1].swapaxes(0, 1)
+        offsets_m = REST_SPACINGS * self._geometry.spacing_m * np.vstack([np.eye(2), -np.eye(2)])
+        responses = self._geometry.compute_responses(track.estimate.point + offsets_m)
+        slopes = np.vstack([responses[:2] - responses[2:], track.signal])
+        matrices = np.einsum("bn,in,jn->bij", informations, slopes, slopes)
+        totals = scores @ slopes.T
+        squares = np.einsum(
+            "bi,bij,bj->b", totals, np.linalg.pinv(matrices, hermitian=True), totals
+        )
+        return float(squares.max(initial=0))
+
+    def move(
+        self, track: Track, span: Span, course: Course, fit: Fit, path: Path | None = None
+    ) -> None:
         """Follow a source that started to move within `span`, and has reached `course`."""
         span = self._tracker.changes.end_change(track, span)
         track.state, track.changed_s = TrackState.MOVING, span[1]
-        fit = self._start_path(track, course, fit)
+        fit = self._start_path(track, course, fit, path)
         self._advance(track, span[0], ESTIMATE_NATS, fit)
+
+    def get_interval_s(self, track: Track) -> int:
+        """Return the time between the tests of a moving `track`: longer while it is slow."""
+        travel_m = 2 * STEP_S * math.hypot(*track.velocity_m_s)
+        is_slow = travel_m < REST_SPACINGS * self._geometry.spacing_m
+        is_known = track.path is not None and track.path.end_s > track.path.first_s + PAGE_S
+        return STEP_S * (1 + (is_slow and is_known))
+
+    def start_paths(self, fit: Fit) -> bool:
+        """Subtract the sources that have been found to move in this review. Return if any has."""
+        tracks = [track for track in self._state.tracks if _lacks_path(track, fit)]
+        self.follow_motion(tracks, fit)
+        return bool(tracks)
 
     def follow_motion(self, tracks: list[Track], fit: Fit) -> None:
         """Continue the tests of the moving `tracks`, and their paths, up to the end of `fit`."""
         for track in tracks:
             if track.course is None:
                 self._tracker.start_motion(track, track.velocity_m_s)
-            if track.path is None and track.course and track.course.time_s <= fit.end_s:
-                fit = self._start_path(track, track.course, fit)
+            if track.course and _lacks_path(track, fit):
+                fit = self._start_path(track, track.course, fit, None)
         while ends_s := {t: t.path.end_s for t in tracks if t.path and t.path.end_s < fit.end_s}:
             end_s = min(min(ends_s.values()) + MAX_STEP_S, fit.end_s)
             self._follow_paths([track for track in ends_s if ends_s[track] < end_s], fit, end_s)
 
-    def _start_path(self, track: Track, course: Course, fit: Fit) -> Fit:
+    def _start_path(self, track: Track, course: Course, fit: Fit, path: Path | None) -> Fit:
         """Fit the path of `track` up to `course`. Return `fit` with that path subtracted."""
-        self._paths.start_path(track, course, fit)
+        self._paths.start_path(track, course, fit, path)
         assert track.path is not None
+        self._withdraw_faults(track.path)
         if track.path.first_s < course.time_s:
             self._paths.extend_path(track, fit, course.time_s)
-            self._paths.fit_paths({track: course}, fit, course.time_s)
-            course = track.path.build_course(course.time_s, course.since_s)
-            self._paths.accept_path(track, fit, course)
+            courses = {
+                other: other.course
+                for other in self._state.tracks
+                if other.course and other.path and other.path.end_s == course.time_s
+            }
+            self._paths.fit_paths(courses, fit, course.time_s)
+            course = courses[track] = track.path.build_course(course.time_s, course.since_s)
+            for other in courses:
+                self._paths.accept_path(other, fit, courses[other])
             track.velocity_m_s = course.velocity_m_s
         return self._history.repeat_fit(fit)
+
+    def _withdraw_faults(self, path: Path) -> None:
+        """Release the detectors that were taken for faulty while `path` passed them."""
+        geometry, quarantines = self._geometry, self._quarantines
+        squares_m2 = geometry.compute_squared_distances_m2(path.points_m).min(axis=0)
+        for slot, item in list(self._state.quarantines.items()):
+            is_near = squares_m2[slot] < (PEAK_REACH * geometry.spacing_m) ** 2
+            is_step = item.fault in STEP_FAULTS and item.first_s >= path.first_s - SIMULTANEOUS_S
+            if is_near and is_step and quarantines.is_quarantined(slot):
+                quarantines.withdraw(slot)
+                self._history.update_bins()
 
     def _follow_paths(self, tracks: list[Track], fit: Fit, end_s: int) -> None:
         """Test each of `tracks` up to `end_s`, beside the others, and end it or accept its path."""
         for track in tracks:
             self._paths.extend_path(track, fit, end_s)
-        courses: dict[Track, Course] = {}
-        supports: dict[Track, float] = {}
+        previous = {track: track.course for track in tracks if track.course}
+        found = {track: self._search_course(track, previous[track], fit, end_s) for track in tracks}
+        supports = {track: nats for track, (nats, _) in found.items()}
+        # A path out of the detectors' sight is never excluded, so the boundary closes in.
+        shares = {track: (end_s - previous[track].time_s) / MAX_PATH_S for track in tracks}
+        present = [
+            track
+            for track, nats in supports.items()
+            if nats > PARAMETERS.support_nats * min(shares[track] - 1, 0)
+        ]
         for track in tracks:
-            course = track.course
-            assert course is not None
-            courses[track] = course
-            if end_s < course.time_s + STEP_S:
-                continue
-            nats, courses[track], _ = self._motion.continue_course(track, course, fit, end_s)
-            offer_pause()
-            # A path out of the detectors' sight is never excluded, so the boundary closes in.
-            share = (end_s - course.time_s) / MAX_PATH_S
-            if nats >= CHANGE_ODDS:
-                supports[track] = nats
-            elif share < 1 and nats > PARAMETERS.support_nats * (share - 1):
-                self._paths.extend_path(track, fit, end_s, courses[track])
-            else:
-                del courses[track]
-                self._end(track, course, fit, end_s)
-        if not supports:
-            return
-        if any(self._paths.is_due(track, courses[track]) for track in supports):
-            self._paths.fit_paths(courses, fit, end_s)
-        previous = {track: track.course for track in courses if track.course}
-        for track, course in previous.items():
-            if track in supports and track.path:
+            if track not in present:
+                self._end(track, previous[track], fit, end_s)
+        if any(self._paths.is_due(track, found[track][1]) for track in present):
+            self._paths.fit_paths({track: found[track][1] for track in present}, fit, end_s)
+            for track in present:  # beside another source, only the joint fit tells them apart
+                supports[track] = max(
+                    supports[track], self._paths.measure_support(track) - PATH_NATS
+                )
+        for track in present:
+            course = previous[track]
+            if supports[track] >= CHANGE_ODDS and track.path:
                 course = track.path.build_course(end_s, course.since_s)
             self._paths.accept_path(
                 track, fit, course._replace(rest_point=previous[track].rest_point)
             )
-        for track, nats in supports.items():
-            self._advance(track, previous[track].time_s, nats, fit)
+        for track in present:
+            if supports[track] >= CHANGE_ODDS:
+                self._advance(track, previous[track].time_s, supports[track], fit)
+            elif shares[track] >= 1:
+                self._end(track, previous[track], fit, end_s)
+
+    def _search_course(
+        self, track: Track, course: Course, fit: Fit, end_s: int
+    ) -> tuple[float, Course]:
+        """Return the evidence for `track` from its `course` up to `end_s`, and where it is then."""
+        reported = track.reported_course
+        if reported and course.time_s < reported.time_s <= end_s:
+            moved = reported._replace(point=reported.get_point(end_s), time_s=end_s)
+            return CHANGE_ODDS, moved
+        if end_s < course.time_s + self.get_interval_s(track):
+            return 0.0, course._replace(point=course.get_point(end_s), time_s=end_s)
+        offer_pause()
+        return self._motion.continue_course(track, course, fit, end_s)[:2]
 
     def _end(self, track: Track, course: Course, fit: Fit, end_s: int) -> None:
         """End a source that the counts since `course` exclude. Without them, it may stand there."""
@@ -154,7 +256,7 @@ class MoverTracker:
         spacing_m, course = self._geometry.spacing_m, track.course
         assert course is not None
         track.velocity_m_s = course.velocity_m_s
-        reach_m = SETTLING_SPACINGS * spacing_m + 2 * course.sd_m
+        reach_m = REST_SPACINGS * spacing_m + 2 * course.sd_m
         if course.rest_point is None or math.dist(course.rest_point, course.point) >= reach_m:
             track.course, track.changed_s = (
                 course._replace(rest_point=course.point),
@@ -189,7 +291,8 @@ class MoverTracker:
     ) -> None:
         """Fit a standing source to the readings of `span`, so that an audit can repeat that.
 
-        Its position is brought up to their end. A course can run ahead of them.
+        The path rests on far more readings, so its position and strength are published wherever
+        that fit's errors allow them. The position is that at the end of `span`.
         """
         spacing_m, (first_s, end_s) = self._geometry.spacing_m, span
         window = self._meter.measure_mean(track, fit, first_s, end_s, first_s)
@@ -202,17 +305,21 @@ class MoverTracker:
             # A few detectors locate no source, so a well supported course is the estimate.
             # Away from all detectors its distance trades against its strength without limit.
             is_among = self._geometry.compute_distances_m(point).min() < spacing_m
-            is_stale = not self._tracker.is_consistent(track.estimate, expected)
-            is_stale = is_stale and is_among and nats > CONCLUSIVE_NATS
+            is_due = nats > CONCLUSIVE_NATS or end_s > track.last_s + MAX_ESTIMATE_AGE_S
+            is_stale = (
+                is_among and is_due and not self._tracker.is_consistent(track.estimate, expected)
+            )
             if not is_stale and (track.citation or track.is_external):
                 return
             estimate = expected
-        x_m, y_m = np.add(estimate.point, end_point) - point
         blur_m = course.get_speed_m_s() * ((end_s - first_s) / 2 + STEP_S)
-        estimate = estimate._replace(
-            point=(float(x_m), float(y_m)) if estimate.radius_m < spacing_m / 2 else end_point,
-            radius_m=math.hypot(estimate.radius_m, blur_m),
-        )
+        radius_m = math.hypot(estimate.radius_m, blur_m)
+        if estimate.radius_m < min(spacing_m / 2, math.dist(estimate.point, point)):
+            x_m, y_m = np.add(estimate.point, end_point) - point
+            end_point = float(x_m), float(y_m)
+        if abs(math.log(course.strength_cps / estimate.strength_cps)) < NORMAL_95 * estimate.log_sd:
+            estimate = estimate._replace(strength_cps=course.strength_cps)
+        estimate = estimate._replace(point=end_point, radius_m=radius_m)
         if not self._is_leaving_unlisted(track, estimate):
             self._tracker.set_estimate(track, estimate, window, point, first_s, end_s)
 

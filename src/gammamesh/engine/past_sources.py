@@ -104,7 +104,8 @@ class PastSources:
                 best = max(best, known, key=lambda track: track.estimate.statistic)
         live = finding.incident.live_track if finding.is_complete else None
         track = replace(live or best, found_s=state.time_s, change_id=-1, earlier_change_ids=keys)
-        track.path, track.steps_cps, track.passage_ids = None, None, {}
+        track.path = track.steps_cps = track.reported_course = None
+        track.passage_ids = {}
         if live is None:
             track.state, track.ended_s = TrackState.ENDED, state.time_s
             track.course, track.velocity_m_s = None, (0.0, 0.0)

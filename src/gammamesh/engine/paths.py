@@ -141,7 +141,6 @@ class PathGrid:
         residuals = 2 * (roots - np.sqrt(rates_cps - 1 / 4)) * is_read
         variances = seconds.variances[slots] / seconds.rates_cps[slots]
         self.scores: Floats = residuals / np.sqrt(variances)
-        self._rates_cps, self._scales = rates_cps, 2 * is_read / np.sqrt(variances)
         points = center + self._cell_m * _CELLS
         responses = geometry.compute_responses(points, slots, attenuation_per_m).T
         # d log(1 / r^2) = -2 dr / r, and the variance of dr within a cell of side c is c^2 / 12.
@@ -159,12 +158,6 @@ class PathGrid:
             for strength_cps in strengths_cps.tolist()
         ]
         self._maps = np.reshape(maps, (len(maps), -1, _WIDTH_CELLS, _WIDTH_CELLS))
-
-    def standardize(self, excess: Floats) -> Floats:
-        """Return the mean of `scores` under a constant `excess` [all slots]."""
-        shifts = np.sqrt(self._rates_cps + excess[self.slots]) - np.sqrt(self._rates_cps)
-        means: Floats = shifts * self._scales
-        return means
 
     def sum_paths(self, anchor: Point, anchor_s: float, firsts_s: Indexes) -> PathSums:
         """Sum the paths near `anchor` at `anchor_s`, from each of the rising `firsts_s`."""

@@ -92,7 +92,7 @@ class SecondReview:
             screen,
             classifier,
             tracker,
-            MoverTracker(geometry, history, tracker, meter, motion, tables.priors),
+            MoverTracker(geometry, history, tracker, meter, motion, quarantines, tables.priors),
             incidents,
             alarm_test,
             rivals,

@@ -11,6 +11,9 @@ from gammamesh.engine.evidence import CitedReadings
 from gammamesh.engine.fit import Estimate
 from gammamesh.engine.scene.path import Path
 
+SUPPORT_S = 8
+"""[tuned] A path is reliable for this long after its last evidence."""
+
 
 class TrackState(StrEnum):
     STANDING = "standing"
@@ -28,6 +31,7 @@ class Track(Struct, eq=False, kw_only=True):
     `course` is set while it moves, and `path` from its next review on. `earlier_change_ids` are its
     past positions and passages, and `passage_ids` those that `path` still revises, by page.
     `steps_cps` [slots] is the excess beside its path that no accepted change explains yet.
+    `reported_course` is a neighbor's, while the source moves outside this region.
     `is_doubtful`: it may be the fringe of a larger source whose own readings are late.
     `is_companion`: the scene has found it to be a source of its own, beside all others.
     `is_external`: it was taken from a neighbor's report or the log, not found in these counts.
@@ -57,7 +61,14 @@ class Track(Struct, eq=False, kw_only=True):
     compared_s: int = 0
     path: Path | None = None
     steps_cps: Floats | None = None
+    reported_course: Course | None = None
     passage_ids: dict[int, int] = field(default_factory=dict)
+
+    @property
+    def is_followed(self) -> bool:
+        """Whether the newest counts are net of it, on a path that they support."""
+        path, course = self.path, self.course
+        return bool(path and course and path.end_s <= course.time_s + SUPPORT_S)
 
     def get_possible_stay(self, changes: dict[int, Change]) -> Span:
         """Return the earliest second in which it may have arrived, and the latest it may have left.

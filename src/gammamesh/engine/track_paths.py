@@ -1,25 +1,42 @@
 """Keeps each moving track's path fitted to the newest counts, and subtracted from the history."""
 
+import math
+from collections.abc import Iterable, Mapping
+
 import numpy as np
 from msgspec.structs import replace
 
-from gammamesh.engine.arrays import Floats, Point
-from gammamesh.engine.changes import build_transient
+from gammamesh.engine.arrays import Floats, Point, Span
+from gammamesh.engine.changes import Change, build_transient
 from gammamesh.engine.course import Course
 from gammamesh.engine.geometry import Geometry
 from gammamesh.engine.history import FINE_PAGE_COUNT, Fit, History
 from gammamesh.engine.readings import PAGE_S
 from gammamesh.engine.scene.detectors import Detectors
-from gammamesh.engine.scene.path import BEAM_KNOT_S, KNOT_S, Path, X, Y, build_moving_path
+from gammamesh.engine.scene.path import (
+    BEAM_KNOT_S,
+    KNOT_S,
+    Path,
+    X,
+    Y,
+    build_moving_path,
+)
+from gammamesh.engine.scene.path_departure import find_departure
 from gammamesh.engine.scene.path_errors import predict_passage
 from gammamesh.engine.scene.path_search import PathSearch, has_turned
 from gammamesh.engine.scene.path_window import PathWindow, build_detectors, choose_edges
-from gammamesh.engine.scene.priors import Priors
+from gammamesh.engine.scene.priors import Kind, Priors
 from gammamesh.engine.track import Track
 from gammamesh.engine.track_changes import TrackChanges
 
 LEAD_S = 8
 """[tuned] A source may have begun to move this long before its standing excess changed."""
+
+JOINT_SPACINGS = 4.0
+"""[spec] For the CPU: a moving source that is farther from a departing one is not refitted."""
+
+MAX_REPORT_AGE_S = 24
+"""[spec] A source that has moved is reported again sooner."""
 
 REST_SD = 0.15
 """[tuned] Of the excess of a source that has parked, relative to what its path predicts."""
@@ -46,23 +63,40 @@ class TrackPaths:
     ) -> None:
         self._geometry, self._history, self._state = geometry, history, history.state
         self._changes = changes
-        self._search = PathSearch(geometry, priors)
+        self._search, self._source_prior = PathSearch(geometry, priors), priors[Kind.SOURCE]
         self._detectors: Detectors | None = None
+        self._supports: dict[Track, float] = {}
         self._subtracted: dict[Track, Path] = {}
 
-    def start_path(self, track: Track, course: Course, fit: Fit) -> None:
-        """Give `track` a path up to `course`, in place of the recent positions where it stood.
+    def start_path(self, track: Track, course: Course, fit: Fit, path: Path | None) -> None:
+        """Give `track` a `path`, or one up to `course`, in place of the points where it stood."""
+        state = self._state
+        first, replaced = self._plan_path(track, course, fit, state.changes)
+        for key, change in replaced.items():
+            self._history.reopen(change.end if change and change.end else state.changes[key].start)
+            if change is None:
+                del state.changes[key]
+            else:
+                state.changes[key].end = change.end
+        track.course, track.path, track.passage_ids = course, path or first, {}
+        self._subtracted = {t: p for t, p in self._subtracted.items() if t in state.tracks}
+        self._subtracted.pop(track, None)
 
-        A slow source is taken to stand at several points before its motion shows.
+    def _plan_path(
+        self, track: Track, course: Course, fit: Fit, changes: dict[int, Change]
+    ) -> tuple[Path, dict[int, Change | None]]:
+        """Return a first path of `track`, and what becomes of the `changes` that it replaces.
+
+        A slow source is taken to stand at several points before its motion shows. The recent ones
+        are removed, and an older one ends where the path begins.
         """
-        state, oldest_s = self._state, _find_oldest_s(fit.end_s)
-        oldest_s = max(
-            oldest_s, fit.edges_s.item(0), state.raw_first_s * (state.time_s < fit.end_s)
-        )
+        state, oldest_s = self._state, max(_find_oldest_s(fit.end_s), fit.edges_s.item(0))
+        oldest_s = max(oldest_s, state.raw_first_s * (state.time_s < fit.end_s))
         first_s, has_stood = min(course.since_s, course.time_s - 1), False
         waypoints: dict[int, Point] = {}
-        for key in reversed(track.earlier_change_ids):
-            change = state.changes.get(key)
+        replaced: dict[int, Change | None] = {}
+        for key in reversed([*track.earlier_change_ids, track.change_id]):
+            change = changes.get(key)
             if change is None or change.end is None:
                 continue
             if change.passage is not None:
@@ -72,29 +106,61 @@ class TrackPaths:
                 continue
             if has_stood := change.start[0] < oldest_s:
                 first_s = max(change.end[0] - LEAD_S, min(change.end[0], oldest_s))
-                change.end, waypoints[first_s] = (first_s, first_s + 1), change.point
-                self._history.reopen(change.end)
+                replaced[key] = replace(change, end=(first_s, first_s + 1))
+                waypoints[first_s] = change.point
                 break
-            first_s = change.start[0]
+            first_s, replaced[key] = min(change.start[1], change.end[0] + 1) - 1, None
             if not track.is_external:
                 waypoints |= dict.fromkeys((change.start[1], change.end[0]), change.point)
-            del state.changes[key]
-            self._history.reopen(change.start)
         first_s = max(first_s, min(oldest_s, course.time_s - 1))
         path = build_moving_path(course, waypoints, first_s, self._geometry.slot_count)
-        track.course, track.passage_ids = course, {}
-        self._subtracted = {
-            t: p for t, p in self._subtracted.items() if t.path and t in state.tracks
-        }
-        track.path = replace(path, end_s=first_s, fitted_s=course.time_s, has_stood=has_stood)
+        fitted_s = first_s if waypoints else course.time_s
+        return replace(path, end_s=first_s, fitted_s=fitted_s, has_stood=has_stood), replaced
 
-    def extend_path(self, track: Track, fit: Fit, end_s: int, course: Course | None = None) -> None:
-        """Continue the path of `track` up to `end_s`: straight on, or else to `course`."""
-        path, supported = _get_motion(track)
-        first_s = path.end_s if course is None else min(path.end_s, supported.time_s)
+    def find_departure(self, track: Track, course: Course, span: Span, fit: Fit) -> Path | None:
+        """Return the path of a standing `track`, if it has moved since `span`, as on `course`."""
+        geometry, end_s = self._geometry, fit.end_s
+        changes = self._state.changes.copy()
+        changes[track.change_id] = replace(changes[track.change_id], end=span)
+        resting = course._replace(
+            point=track.estimate.point,
+            velocity_m_s=(0.0, 0.0),
+            strength_cps=track.estimate.strength_cps,
+        )
+        plans = [self._plan_path(track, item, fit, changes) for item in (resting, course)]
+        anchor = resting._replace(sd_m=geometry.spacing_m, time_s=span[0])
+        starts = [replace(path, end_s=end_s, anchor=anchor) for path, _ in plans]
+        movers = [
+            other
+            for other in self._state.tracks
+            if other.path and other.course and other.path.end_s == end_s
+            if math.dist(other.course.point, resting.point) < JOINT_SPACINGS * geometry.spacing_m
+        ]
+        paths = [self._anchor_path(other) for other in movers]
+        window = self._build_window(movers, [*starts, *paths], changes | plans[0][1], fit, end_s)
+        return find_departure(window, self._source_prior, starts, paths)
+
+    def _build_window(
+        self,
+        tracks: Iterable[Track],
+        paths: list[Path],
+        changes: Mapping[int, Change | None],
+        fit: Fit,
+        end_s: int,
+    ) -> PathWindow:
+        """Return the window of `paths`, beside the `changes` that are no passages of `tracks`."""
+        own_ids = {key for track in tracks for key in track.passage_ids.values()}
+        others = [change for key, change in changes.items() if change and key not in own_ids]
+        first_s = max(_find_oldest_s(end_s), min(path.origin_s for path in paths))
+        edges_s = choose_edges(self._geometry, paths, first_s, end_s)
+        flicker = max(path.spreads.flicker for path in paths)
+        return PathWindow(self._geometry, self._history, fit, edges_s, others, flicker)
+
+    def extend_path(self, track: Track, fit: Fit, end_s: int) -> None:
+        """Continue the path of `track` straight on, up to `end_s`."""
+        path, _ = _get_motion(track)
+        first_s = path.end_s
         path = path.resample(max(_find_oldest_s(end_s), path.first_s - BEAM_KNOT_S), end_s)
-        if course is not None:
-            path = path.redirect(course, supported.time_s)
         track.path = replace(path, end_s=max(end_s, path.end_s))
         self._record_passages(track, fit, first_s, track.path.end_s)
 
@@ -110,27 +176,36 @@ class TrackPaths:
         Each track has been extended to `end_s`. Its item is where a search has found it since its
         own course, which is the anchor of its path.
         """
-        geometry, changes = self._geometry, self._state.changes
-        paths = [
-            replace(path, anchor=course._replace(sd_m=geometry.spacing_m))
-            for path, course in map(_get_motion, courses)
-        ]
-        first_s = max(_find_oldest_s(end_s), min(path.origin_s for path in paths))
-        own = [changes[key] for t in courses for key in changes.keys() & t.passage_ids.values()]
-        edges_s = choose_edges(geometry, paths, first_s, end_s)
-        flicker = max(path.spreads.flicker for path in paths)
-        window = PathWindow(geometry, self._history, fit, edges_s, own, flicker)
-        paths, subtracted, steps_cps = self._search.improve_paths(
+        paths = [self._anchor_path(track) for track in courses]
+        window = self._build_window(courses, paths, self._state.changes, fit, end_s)
+        paths, subtracted, steps_cps, gains = self._search.improve_paths(
             window, paths, [*courses.values()]
         )
+        self._supports = {
+            track: float(nats[window.times_s > _get_motion(track)[1].time_s].sum())
+            for track, nats in zip(courses, gains, strict=True)
+        }
         for track, path, other in zip(courses, paths, subtracted, strict=True):
             track.path, track.steps_cps, self._subtracted[track] = path, steps_cps, other
 
+    def _anchor_path(self, track: Track) -> Path:
+        """Return the path of `track`, anchored at a neighbor's recent report or at its course."""
+        (path, course), reported = _get_motion(track), track.reported_course
+        if reported and path.end_s - MAX_REPORT_AGE_S <= reported.time_s <= path.end_s:
+            return replace(path, anchor=reported._replace(sd_m=max(reported.sd_m / 2, 1.0)))
+        return replace(path, anchor=course._replace(sd_m=self._geometry.spacing_m))
+
+    def measure_support(self, track: Track) -> float:
+        """Return the evidence of the newest fit for `track`, in the counts since its course."""
+        return self._supports.get(track, 0.0)
+
     def accept_path(self, track: Track, fit: Fit, course: Course) -> None:
         """Subtract the path of `track`, which the counts support up to `course`."""
-        path, previous = _get_motion(track)
-        track.course, first_s = course, previous.time_s
-        self._record_passages(track, fit, 0 if path.fitted_s == path.end_s else first_s, path.end_s)
+        (path, previous), track.course = _get_motion(track), course
+        if path.fitted_s == path.end_s:
+            self._record_passages(track, fit, 0, path.end_s)
+        elif previous.time_s < course.time_s:
+            self._record_passages(track, fit, previous.time_s, path.end_s)
 
     def end_path(self, track: Track, fit: Fit, *, has_left: bool) -> None:
         """Keep the passages of `track` as they are, or until its course's time if it `has_left`."""
@@ -138,7 +213,8 @@ class TrackPaths:
         if has_left:
             track.path = replace(path, end_s=course.time_s)
             self._record_passages(track, fit, course.time_s, path.end_s)
-        track.path, track.steps_cps, track.passage_ids = None, None, {}
+        track.path = track.steps_cps = track.reported_course = None
+        track.passage_ids = {}
 
     def rest_path(self, track: Track, fit: Fit, rest_s: int) -> tuple[Floats, Floats]:
         """End the passages of `track` at `rest_s`. Return the excess since, and its variance."""

@@ -63,6 +63,8 @@ class TrackReviewer:
 
     def accept_change(self, fit: Fit) -> bool:
         """Apply one change of a standing source, if there is one."""
+        if self._movers.start_paths(fit):
+            return True
         standing = [
             track
             for track in self._state.tracks
@@ -80,7 +82,7 @@ class TrackReviewer:
 
     def refine(self, track: Track, fit: Fit) -> None:
         if track.state is TrackState.MOVING:
-            self._schedule(STEP_S)
+            self._schedule(self._movers.get_interval_s(track))
         if track.state is not TrackState.STANDING or self.is_foreign(track):
             return
         incidents, tracker = self._incidents, self._tracker
@@ -120,6 +122,8 @@ class TrackReviewer:
         is_withdrawn, is_foreign = self._incidents.is_withdrawn(track), self.is_foreign(track)
         # A log's replay lacks the halo, and the reports of the neighbor that took the source over.
         is_withdrawn = is_withdrawn and not tracker.is_in_unread_halo(track, fit)
+        if not (is_foreign or is_past(track)) and self._movers.accept_departure(track, fit):
+            return True
         # Another engine has ended it, or no reading since has shown it.
         is_unconfirmed = is_withdrawn or (report is None and is_past(track))
         if is_withdrawn:

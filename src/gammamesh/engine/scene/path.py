@@ -5,7 +5,7 @@
 The position is a linear spline. `depth` is the range in attenuation lengths, and the harmonics are
 those of the slot's bearing. The beams drift, because a shield turns with its carrier. A slot's
 scatter has a constant term, and two that vary with the bearing, because what stands between a
-detector and the source changes along the path. A path of one knot is a standing source.
+detector and the source changes along the path. A path of one knot stands.
 """
 
 import functools
@@ -218,7 +218,7 @@ class Path(Struct, eq=False, kw_only=True):
     def compute_signature(self, detectors: Detectors, times_s: Floats) -> tuple[Floats, Floats]:
         """Return the cps [times, slots] while present, and d log(cps) / d term [terms, ...].
 
-        A standing source has one row for all times.
+        A source without an anchor has one row for all times.
         """
         geometry, times_s = detectors.geometry, times_s if self.anchor else times_s[:1]
         bases = self.build_bases(times_s)
@@ -253,7 +253,9 @@ class Path(Struct, eq=False, kw_only=True):
             log_normalizer = detectors.evaluate_position(self.points_m[0])
         else:
             cost, gradients, motion = self._compute_motion_prior(self.anchor)
-            log_normalizer = -2 * float(np.log(self.accelerations_m).sum())
+            # The factor 2 makes the Laplace integral of each second difference's density 1.
+            log_normalizer = float(np.log(2 / self.accelerations_m**2).sum())
+            log_normalizer -= 2 * math.log(KNOT_S * SPEED_SD_M_S) * (len(self.points_m) > 1)
             prior = prior._replace(levels=((1, self.anchor.strength_cps, ANCHOR_LOG_SD),))
         log_density, slope, strength = prior.evaluate_level(math.log(self.strength_cps))
         correlation, log_determinant = _invert_correlation(self.beams.shape[1])
@@ -290,7 +292,7 @@ class Path(Struct, eq=False, kw_only=True):
         rows = np.vstack(
             [
                 build_basis(offset, len(identity)) / anchor.sd_m,
-                (identity[-1] - identity[-2]) / (KNOT_S * SPEED_SD_M_S),
+                (identity[-1] - identity[max(len(identity) - 2, 0)]) / (KNOT_S * SPEED_SD_M_S),
             ]
         )
         errors = rows @ self.points_m - [np.divide(anchor.point, anchor.sd_m), (0, 0)]

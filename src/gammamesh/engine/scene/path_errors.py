@@ -13,6 +13,9 @@ from gammamesh.engine.scene.path import KNOT_S, Path
 SCATTER_S, DOUBT_S = 12.0, 8.0
 """[tuned] How long an error of the scatter lasts, and the absence of a source that is expected."""
 
+MAX_SCATTER_SD = 0.25
+"""[physics] A wider scatter shows a wrong path, so its errors count as lasting far longer."""
+
 MANEUVER_SHARE, MANEUVER_M_S = 0.3, 0.3
 """[physics] Without readings, a position's error grows at this share of the speed, plus this."""
 
@@ -37,7 +40,10 @@ def predict_passage(
     errors = np.expm1((2 * sds_m[:, None] / np.sqrt(squares_m2)).clip(max=MAX_LOG_ERROR))
     scatter, bearing, *_, flicker = path.spreads
     is_doubtful = (times_s > supported_s) | (times_s < path.first_s + 1)
-    ratios = SCATTER_S * (scatter**2 + bearing**2) + KNOT_S * (flicker**2 + errors**2)
+    spread = scatter**2 + bearing**2
+    ratios = SCATTER_S * spread * max(spread / MAX_SCATTER_SD**2, 1) ** 2 + KNOT_S * (
+        flicker**2 + errors**2
+    )
     variances = (ratios + DOUBT_S * is_doubtful[:, None]) * rates_cps**2
     bounds_cps = rates_cps * (1 + errors) * (1 + 2 * scatter)
     return np.array([rates_cps * (times_s < path.end_s)[:, None], variances]), bounds_cps

@@ -28,6 +28,9 @@ from gammamesh.engine.scene.path import (
 from gammamesh.engine.scene.path_window import HUBER_SIGMAS, PathWindow, compute_costs
 from gammamesh.engine.scene.priors import ABSENT, Prior
 
+STEP_COUNT = 10
+"""[spec] The most steps of one fit. A scene that has been fitted before takes about two."""
+
 CONVERGED_NATS = 0.5
 """[tuned] A fit ends once a step is expected to gain less."""
 
@@ -66,6 +69,11 @@ class PathScene:
 
     def replace_paths(self, paths: Sequence[Path]) -> "PathScene":
         return PathScene(self.window, self.prior, paths, self.levels)
+
+    def add_step(self, first_s: int, steps_cps: Floats) -> "PathScene":
+        """Return the scene with `steps_cps` [slots] at `first_s`, each with that as its sd."""
+        levels = np.vstack([self.levels, steps_cps != 0])
+        return PathScene(self.window.add_step(first_s, steps_cps), self.prior, self.paths, levels)
 
     def compute_gains(self, index: int) -> Floats:
         """Return the log likelihood ratio of the presence of path `index`, in each bin."""
@@ -226,10 +234,11 @@ def _sum_suffixes(values: Floats) -> Floats:
     return values[::-1].cumsum(axis=0)[::-1]
 
 
-def fit_paths(scene: PathScene, step_count: int) -> PathFit:
-    """Return the fit after at most `step_count` steps."""
+def fit_paths(scene: PathScene) -> PathFit:
+    """Return the fit after at most STEP_COUNT steps."""
+    offer_pause()
     fit = PathFit(scene)
-    for _ in range(step_count):
+    for _ in range(STEP_COUNT):
         offer_pause()
         if fit.pending_nats < CONVERGED_NATS or (better := fit.find_better_scene()) is None:
             break

@@ -21,9 +21,6 @@ from gammamesh.engine.scene.path_window import PathWindow
 from gammamesh.engine.scene.priors import Kind, Priors
 from gammamesh.engine.screen import MARGIN_SPACINGS
 
-STEP_COUNT = 10
-"""[spec] The most Gauss-Newton steps of one fit. A scene that has been fitted before takes two."""
-
 MAX_TRIAL_COUNT = 2
 """[spec] Of the likely steps in a scene."""
 
@@ -55,12 +52,13 @@ def has_turned(geometry: Geometry, path: Path, course: Course) -> bool:
 class Solution(NamedTuple):
     """`paths` are fitted beside every likely step, and `subtracted` only beside the certain ones.
 
-    `steps_cps` [slots] is what the likely steps add.
+    `steps_cps` [slots] is what the likely steps add, and `gains` each path's evidence by bin.
     """
 
     paths: list[Path]
     subtracted: list[Path]
     steps_cps: Floats
+    gains: list[Floats]
 
 
 class PathSearch:
@@ -82,21 +80,21 @@ class PathSearch:
         scene = PathScene(window, self._priors[Kind.SOURCE], [*paths, *trials])
         for index in range(len(scene.paths)):
             scene = self._retime_onset(scene, index)
-        fullest = fewer = fit_paths(scene, STEP_COUNT)
+        fullest = fewer = fit_paths(scene)
         source = self._propose_source(fewer) if len(trials) < MAX_TRIAL_COUNT else None
         if source is not None:
             added = fewer.scene.replace_paths([*fewer.scene.paths, source])
-            fullest = fit_paths(added, STEP_COUNT)
+            fullest = fit_paths(added)
         turned = self._turn_paths(scene, courses)
         if turned is not scene:
-            fewer = max(fewer, fit_paths(turned, STEP_COUNT), key=lambda fit: fit.nats)
+            fewer = max(fewer, fit_paths(turned), key=lambda fit: fit.nats)
         if fullest.nats < fewer.nats + LIKELY_NATS:
             fullest = fewer
         certain = fullest
         for index in reversed(range(len(paths), len(fullest.scene.paths))):
             if index < len(scene.paths):
                 others = certain.scene.paths[:index] + certain.scene.paths[index + 1 :]
-                fewer = fit_paths(certain.scene.replace_paths(others), STEP_COUNT)
+                fewer = fit_paths(certain.scene.replace_paths(others))
             is_unlikely = certain is fullest and fullest.nats < fewer.nats + LIKELY_NATS
             fullest = fewer if is_unlikely else fullest
             certain = self._choose_scene(certain, fewer, index)
@@ -104,13 +102,13 @@ class PathSearch:
         steps_cps = np.zeros(self._geometry.slot_count)
         for rates_cps in fullest.scene.rates_cps[len(paths) :]:
             steps_cps += rates_cps[-1]
-        summary = fullest.summarize_paths()
-        if certain is fullest:
-            return Solution(summary, summary, steps_cps)
-        # A step that is only likely must not widen the spreads, or they would go on to hide it.
-        spreads = [path.spreads for path in summary]
-        subtracted = list(map(Path.replace_spreads, certain.summarize_paths(), spreads))
-        return Solution(summary, subtracted, steps_cps)
+        subtracted = summary = fullest.summarize_paths()
+        if certain is not fullest:
+            # A step that is only likely must not widen the spreads, or they would hide it.
+            spreads = [path.spreads for path in summary]
+            subtracted = list(map(Path.replace_spreads, certain.summarize_paths(), spreads))
+        gains = [fullest.scene.compute_gains(index) for index in range(len(paths))]
+        return Solution(summary, subtracted, steps_cps, gains)
 
     def _turn_paths(self, scene: PathScene, courses: Sequence[Course]) -> PathScene:
         """Return `scene` with each path redirected to its course, where that lowers the cost."""
@@ -123,11 +121,15 @@ class PathSearch:
         return scene
 
     def _retime_onset(self, scene: PathScene, index: int) -> PathScene:
-        """Return the scene in which path `index` begins at its likeliest edge before its anchor."""
+        """Return the scene in which path `index` begins at its likeliest edge.
+
+        A first guess fits no second well, so a path is not cut beyond the time of its last fit.
+        """
         paths, path, starts_s = list(scene.paths), scene.paths[index], scene.window.edges_s[:-1]
         is_allowed = np.ones(len(starts_s), bool)
         if path.anchor is not None:
             is_allowed = (starts_s >= path.origin_s) & (starts_s < path.anchor.time_s)
+            is_allowed &= starts_s <= path.fitted_s
         if path.has_stood or path.first_s < starts_s[0] or not is_allowed.any():
             return scene
         nats = scene.compute_gains(index)[::-1].cumsum()[::-1]
@@ -145,10 +147,8 @@ class PathSearch:
         scene, slot_count = standing.scene, self._geometry.slot_count
         rates_cps, first_s = scene.rates_cps[index], scene.paths[index].first_s
         slot = int((rates_cps * scene.weights).sum(axis=0).argmax())
-        window = scene.window.add_step(slot, first_s, float(rates_cps[-1, slot]))
-        levels = np.vstack([scene.levels, np.arange(slot_count) == slot])
-        others = scene.paths[:index] + scene.paths[index + 1 :]
-        fault = fit_paths(PathScene(window, scene.prior, others, levels), STEP_COUNT)
+        scene = scene.replace_paths(scene.paths[:index] + scene.paths[index + 1 :])
+        fault = fit_paths(scene.add_step(first_s, rates_cps[-1] * (np.arange(slot_count) == slot)))
         fault_nats = fault.nats - self._priors[Kind.FAULT].arrival_nats - math.log(slot_count)
         return fault if fault_nats > nats else standing
 

@@ -70,7 +70,7 @@ def choose_edges(geometry: Geometry, paths: Sequence[Path], first_s: int, end_s:
 
 
 class PathWindow:
-    """The counts between `edges_s`, without the passages `excluded`, which the paths replace.
+    """The counts between `edges_s`, beside `changes`: all that the paths do not replace.
 
     A bin's mean rate has the variance dispersion rate / readings + transient + (flicker excess)^2.
     """
@@ -81,7 +81,7 @@ class PathWindow:
         history: History,
         fit: Fit,
         edges_s: Indexes,
-        excluded: Collection[Change],
+        changes: Collection[Change],
         flicker: float,
     ) -> None:
         self.edges_s, self.times_s = edges_s, (edges_s[1:] + edges_s[:-1]) / 2
@@ -97,11 +97,12 @@ class PathWindow:
             state, fit.weathers[index], state[smoother.FIELD], fit.repeat_sd
         )
         rises = self._interpolate_field(fit) - state[smoother.FIELD]
-        excess_cps, transients, loadings = self._predict_changes(history, fit, index, rates)
+        excess_cps, transients, loadings = self._predict_changes(changes, fit, index, rates)
         loadings.append(rises * self.detectors.background.response_sds_cps)
         self.loadings = np.array(
             [loadings[0], *(item for item in loadings[1:] if np.abs(item).max() > MIN_LOADING_CPS)]
         )
+        excluded = set(history.state.changes.values()).difference(changes)
         passing_cps, passing = history.passages.predict(edges_s, exposures_s, excluded)
         rates_cps = rates[2] + rises * responses_cps + excess_cps + passing_cps
         self._rates_cps = np.maximum(rates_cps, rates[2] / 2)
@@ -120,7 +121,7 @@ class PathWindow:
         return build_basis(offsets, len(centers_s)) @ fit.states[1:, smoother.FIELD]
 
     def _predict_changes(
-        self, history: History, fit: Fit, index: int, rates: Floats
+        self, changes: Collection[Change], fit: Fit, index: int, rates: Floats
     ) -> tuple[Floats, Floats, list[Floats]]:
         """Return the changes' excess [bins, slots], its transient variance, and the loadings.
 
@@ -129,8 +130,8 @@ class PathWindow:
         """
         state, bin_count = fit.states[index], len(self.times_s)
         edges_s = np.union1d(min(fit.edges_s[index], self.edges_s[0]), self.edges_s)
-        changes = [change for change in history.state.changes.values() if change.passage is None]
-        inputs = build_inputs(changes, edges_s, state.shape[1])
+        standing = [change for change in changes if change.passage is None]
+        inputs = build_inputs(standing, edges_s, state.shape[1])
         kept, jumps = inputs[:, smoother.KEPT], inputs[:, smoother.JUMP_VARIANCE]
         excess_cps, previous_cps = inputs[:, smoother.SHIFT].copy(), state[smoother.EXCESS]
         for row, shares in zip(excess_cps, kept, strict=True):
@@ -166,11 +167,10 @@ class PathWindow:
         expected, sds = self._stabilize_variance(np.maximum(excess_cps, -self._rates_cps / 2))
         return (self._observed - expected) * self._is_read, self._is_read / sds
 
-    def add_step(self, slot: int, first_s: int, sd_cps: float) -> "PathWindow":
-        """Return a window with one more level, the last: a step of `slot` at `first_s`."""
-        window, loading = copy.copy(self), np.zeros((1, *self.loadings.shape[1:]))
-        loading[0, self.times_s > first_s, slot] = sd_cps
-        window.loadings = np.concatenate([self.loadings, loading])
+    def add_step(self, first_s: int, steps_cps: Floats) -> "PathWindow":
+        """Return a window with one more level, the last, whose loading steps at `first_s`."""
+        window = copy.copy(self)
+        window.loadings = np.array([*self.loadings, np.outer(self.times_s > first_s, steps_cps)])
         return window
 
 
