@@ -4,12 +4,13 @@ import math
 
 import numpy as np
 
-from gammamesh.engine.arrays import Floats
+from gammamesh.engine.arrays import Floats, Indexes
 from gammamesh.engine.association import BORDER_REACH
 from gammamesh.engine.changes import ChangeKind
 from gammamesh.engine.geometry import Geometry
 from gammamesh.engine.identity import SAME_SOURCE_REACH
 from gammamesh.engine.parameters import PARAMETERS
+from gammamesh.engine.passages import MEAN
 from gammamesh.engine.scene.components import Component
 from gammamesh.engine.scene.estimates import estimate_source, measure_presence
 from gammamesh.engine.scene.fit import SceneFit
@@ -129,15 +130,19 @@ class Confirmation:
 
     def is_overlapped(self, fit: SceneFit, source: Component) -> bool:
         """Return whether other sources add, or have added, MASKING_SHARE of its highest rates."""
-        rates_cps = source.compute_signature(fit.window.detectors).rates_cps
-        rates_cps = math.exp(source.log_levels[-1]) * rates_cps
-        slots = rates_cps.argsort()[-PEAK_SLOT_COUNT:]
+        rates_cps, slots = _compute_peak(fit, source)
         others_cps = sum(
             math.exp(other.log_levels.max()) * posterior.linearization.rates_cps[slots].sum()
             for other, posterior in zip(fit.scene, fit.posteriors, strict=True)
             if other.kind is Kind.SOURCE and other is not source
             if other.has_arrived or self._is_certain_removal(other, source, rates_cps)
         )
+        passing_cps = [
+            change.passage[MEAN, slots].sum() / (change.start[1] - change.start[0])
+            for change in self._state.changes.values()
+            if change.passage is not None and change.start[1] > source.changed_s
+        ]
+        others_cps += max(passing_cps, default=0)
         return bool(others_cps > MASKING_SHARE * rates_cps[slots].sum())
 
     def _is_certain_removal(self, removal: Component, source: Component, rates_cps: Floats) -> bool:
@@ -151,12 +156,18 @@ class Confirmation:
         )
 
     def may_be_passing(self, fit: SceneFit, source: Component) -> bool:
-        """Return whether a source near `source` is moving, or may have begun to move."""
-        first_s = self._state.time_s - SETTLING_S
+        """Return whether a source near `source` is moving, or may have begun to move.
+
+        One that is subtracted counts only while it adds more than `source` at that one's peak.
+        """
+        first_s, (rates_cps, slots) = self._state.time_s - SETTLING_S, _compute_peak(fit, source)
+        subtracted = [track for track in self._state.tracks if track.is_followed]
+        if sum(track.signal[slots].sum() for track in subtracted) > rates_cps[slots].sum():
+            return True
         points = [
             track.course.point if track.course else track.estimate.point
             for track in self._state.tracks
-            if track.state is TrackState.MOVING
+            if (track.state is TrackState.MOVING and not track.is_followed)
             or self._tracker.is_fading(track)
             or (track.ended_s is not None and track.found_s > first_s)
         ]
@@ -168,7 +179,15 @@ class Confirmation:
             and other.changed_s > first_s
             and other.log_levels[-1] < other.log_levels[-2]
         ]
-        reports = filter(None, (incident.report for incident in self._state.incidents))
+        reports = filter(
+            None, (i.report for i in self._state.incidents if i.track not in subtracted)
+        )
         points += [(report.x_m, report.y_m) for report in reports if report.is_moving]
         reach_m = PASSAGE_SPACINGS * self._geometry.spacing_m
         return any(math.dist(point, source.point) < reach_m for point in points)
+
+
+def _compute_peak(fit: SceneFit, source: Component) -> tuple[Floats, Indexes]:
+    """Return the newest rates [slots] of `source`, and the slots of the highest."""
+    rates_cps = source.compute_signature(fit.window.detectors).rates_cps
+    return math.exp(source.log_levels[-1]) * rates_cps, rates_cps.argsort()[-PEAK_SLOT_COUNT:]
