@@ -40,6 +40,9 @@ it is left whole in the counts by the time that it can alarm."""
 BRANCH_AGES_S = 0, 3 * KNOT_S
 """[tuned] How long before its anchor a path may have turned."""
 
+SPLICE_SPACINGS, SPLICE_LEAD_S = 2.5, 4 * KNOT_S
+"""[tuned] A trial this close to a path may be its error, which began this long before the trial."""
+
 MIN_TURN_SPACINGS = 0.2
 """[tuned] The steps of a fit reach a course that is closer to its path."""
 
@@ -90,6 +93,9 @@ class PathSearch:
             fewer = max(fewer, fit_paths(turned), key=lambda fit: fit.nats)
         if fullest.nats < fewer.nats + LIKELY_NATS:
             fullest = fewer
+        spliced = self._splice_trial(fullest.scene, len(paths))
+        if spliced is not None and fullest.nats < spliced.nats + LIKELY_NATS:
+            fullest = spliced
         certain = fullest
         for index in reversed(range(len(paths), len(fullest.scene.paths))):
             if index < len(scene.paths):
@@ -119,6 +125,24 @@ class PathSearch:
                 paths[index] = path.redirect(course, path.anchor.time_s - age_s)
                 scene = min(scene, scene.replace_paths(paths), key=lambda item: item.cost)
         return scene
+
+    def _splice_trial(self, scene: PathScene, path_count: int) -> PathFit | None:
+        """Return the fit in which the nearest path replaces the newest trial, if one is near.
+
+        A path cannot be stepped across a detector, so one on its wrong side leaves such a trial.
+        """
+        *paths, trial = scene.paths
+        if len(paths) < path_count:
+            return None
+        end_s = scene.window.edges_s.item(-1)
+        offsets_m = trial.points_m[0] - [path.get_point(end_s) for path in paths[:path_count]]
+        index = int(np.hypot(*offsets_m.T).argmin())
+        if np.hypot(*offsets_m[index]) > SPLICE_SPACINGS * self._geometry.spacing_m:
+            return None
+        path = paths[index]
+        shares = np.interp(path.knot_times_s, (trial.first_s - SPLICE_LEAD_S, end_s), (0, 1 / 2))
+        paths[index] = path.replace_points(path.points_m + np.outer(shares, offsets_m[index]))
+        return fit_paths(scene.replace_paths(paths))
 
     def _retime_onset(self, scene: PathScene, index: int) -> PathScene:
         """Return the scene in which path `index` begins at its likeliest edge.
