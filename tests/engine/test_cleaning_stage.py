@@ -101,6 +101,17 @@ def test_many_detectors_that_double_or_saturate_together_alarm(distort, count):
     assert ONSET_S <= find_first_alarm(site.replay(counts)[1]).time_s <= ONSET_S + 30
 
 
+def test_detectors_that_saturate_together_alarm_when_scored_second_by_second():
+    site = SyntheticSite(ONSET_S + 30 - START_S)
+    counts, decisions = site.draw_counts(), []
+    counts[ONSET_S:, find_nearest(site, CENTER, 9)] = 65_535
+    monitor = site.create_monitor(counts)
+    for time_s in range(START_S, site.end_s):
+        monitor.add_counts(time_s, counts[time_s : time_s + 1])
+        decisions += monitor.advance(time_s)
+    assert decisions[-1].sources
+
+
 @pytest.mark.parametrize("seed", range(2))
 @pytest.mark.parametrize("name", OVERLOADS)
 def test_a_source_that_overloads_its_counters_is_one_incident_at_its_position(name, seed):

@@ -24,6 +24,7 @@ from gammamesh.engine.parameters import PARAMETERS
 from gammamesh.engine.paths import CELL_SPACINGS
 from gammamesh.engine.quarantine import Quarantines
 from gammamesh.engine.readings import PAGE_S
+from gammamesh.engine.scene.overloads import count_misreading_counters
 from gammamesh.engine.scene.path import Path
 from gammamesh.engine.scene.path_departure import REST_SPACINGS
 from gammamesh.engine.scene.priors import Priors
@@ -95,8 +96,7 @@ class MoverTracker:
         """Follow a standing `track` if a path explains its counts. Return whether it does."""
         change, end_s = self._state.changes[track.change_id], fit.end_s
         due_s, interval_s = self._departure_tests.get(track, (0, MIN_RETEST_S))
-        is_plateau = track.estimate.saturated and not track.estimate.mode
-        if is_plateau or end_s < max(due_s, change.start[1] + STEP_S):
+        if end_s < max(due_s, change.start[1] + STEP_S):
             return False
         self._departure_tests = {
             t: v for t, v in self._departure_tests.items() if v[0] + PAGE_S > end_s
@@ -104,6 +104,8 @@ class MoverTracker:
         if self._score_displacement(track, fit, change.start[1]) < DISPLACEMENT_SQUARES:
             return False
         self._departure_tests[track] = end_s + interval_s, min(interval_s + STEP_S, PAGE_S)
+        if count_misreading_counters(self._history, change.start[1], has_core=False) != 0:
+            return False  # wrapped counts jump at random, which fits any path
         first_s = max(change.start[1], end_s - MAX_PATH_S)
         course, span = self._motion.propose_drift(track, fit, first_s), (first_s, first_s + 1)
         if (path := self._paths.find_departure(track, course, span, fit)) is not None:
