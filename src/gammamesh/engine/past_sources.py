@@ -110,12 +110,10 @@ class PastSources:
             track.state, track.ended_s = TrackState.ENDED, state.time_s
             track.course, track.velocity_m_s = None, (0.0, 0.0)
         for change in changes:
-            if change.end is None and live is None:
-                change.end = span[1], span[1] + 1
-            if change.end is None:
+            if change.end is None and live is not None:
                 track.change_id = self._add_change(change)
-            elif change.end[1] > state.edges_s[0]:
-                keys.append(self._add_change(change))
+            elif (end_s := change.end[1] if change.end else span[1]) > state.edges_s[0]:
+                keys.append(self._add_change(_build_past_change(change, (change.start[0], end_s))))
         state.tracks.append(track)
         incident.track = finding.adopted = track
         if incident.id is None:
@@ -130,10 +128,7 @@ class PastSources:
         return [key for key in track.earlier_change_ids if key in changes]
 
     def _add_unknown_parts(self, track: Track | None, changes: list[Change], span: Span) -> None:
-        """Add the seconds of `changes` within `span` that the background model lacks.
-
-        Those of a change that it has in part are masked.
-        """
+        """Add the seconds of `changes` within `span` that the background model lacks."""
         keys = []
         for change in changes:
             first_s = max(change.start[0], span[0], int(self._state.edges_s[0]))
@@ -141,12 +136,9 @@ class PastSources:
             if end_s <= first_s:
                 continue
             is_unknown = self._find_unknown_seconds(track, change, (first_s, end_s))
-            if is_unknown.all() and change.end and first_s == change.start[0]:
-                keys.append(self._add_change(change))
-                continue
             edges_s = first_s + np.flatnonzero(np.diff(is_unknown, prepend=False, append=False))
             keys += [
-                self._add_change(build_transient(change.point, change.excess, (low_s, high_s)))
+                self._add_change(_build_past_change(change, (low_s, high_s)))
                 for low_s, high_s in edges_s.reshape(-1, 2).tolist()
                 if high_s - low_s >= MIN_MASK_S
             ]
@@ -169,6 +161,16 @@ class PastSources:
         for span in filter(None, (change.start, change.end)):
             self._history.reopen(span)
         return self._state.add_change(change)
+
+
+def _build_past_change(change: Change, span: Span) -> Change:
+    """Return `change` if it is a passage of that `span`, and otherwise a mask of its excess.
+
+    The rerun has tested those seconds. The region's coarser bins cannot resolve their steps.
+    """
+    if change.passage is not None and change.start == span:
+        return change
+    return build_transient(change.point, change.excess, span)
 
 
 def _is_replaceable(incident: Incident, finding: Finding) -> bool:
