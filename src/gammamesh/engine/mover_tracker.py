@@ -104,7 +104,8 @@ class MoverTracker:
         if self._score_displacement(track, fit, change.start[1]) < DISPLACEMENT_SQUARES:
             return False
         self._departure_tests[track] = end_s + interval_s, min(interval_s + STEP_S, PAGE_S)
-        if count_misreading_counters(self._history, change.start[1], has_core=False) != 0:
+        is_plateau = track.estimate.saturated and not track.estimate.mode
+        if is_plateau or count_misreading_counters(self._history, change.start[1], has_core=False):
             return False  # wrapped counts jump at random, which fits any path
         first_s = max(change.start[1], end_s - MAX_PATH_S)
         course, span = self._motion.propose_drift(track, fit, first_s), (first_s, first_s + 1)

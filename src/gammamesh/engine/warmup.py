@@ -18,7 +18,8 @@ def compile_kernels() -> None:
     )
     layout, config = RegionLayout(0, (0, 0, 60, 60), detectors, (), 20.0, 1.0), DetectionConfig()
     counts = np.random.default_rng(0).poisson(30, (330, len(detectors))).astype(np.int32)
-    counts[300:, [5, 6, 9, 10]] += 100
+    counts[140:170, [0, 1, 4, 5]] += 15  # a group of counters
+    counts[300:] += [20_000 // round((d.x_m - 30) ** 2 + (d.y_m - 30) ** 2) for d in detectors]
     counts[200:] += np.arange(130, dtype=np.int32)[:, None] // 15  # rain
     monitor = RegionMonitor(layout, config, calibrate_region(layout, config, counts[:100]))
     monitor.add_counts(100, counts[100:])

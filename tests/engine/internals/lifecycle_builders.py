@@ -65,6 +65,9 @@ class ScriptedReplica:
     def is_fringe(self, track, excess, onset):
         return False
 
+    def is_in_view(self, track):
+        return False
+
     def is_halo_silent(self, point):
         return False
 
