@@ -14,3 +14,5 @@ the source for known.
 **Still open.** Three of them keep the strength of the first detectors' readings, 5 to 10 cps. No fix was tried.
 
 **Test.** `test_a_source_in_the_last_readings_of_stopped_counters_alarms` in `tests/engine/test_backfill.py`. The strength is the expected failure after it.
+
+[Reruns](late-reruns.md) have since replaced this fix, and its test cases pass.

@@ -16,3 +16,5 @@ six were misplaced. A past source is now not reviewed while tests are deferred.
 all of it came at once. One page is never split, so a call can still exceed its share by that page.
 
 **Test.** `tests/engine/test_late_review.py`.
+
+[Reruns](late-reruns.md) have since replaced this fix, and its test cases pass.

@@ -13,3 +13,5 @@
 - **Seen in the test, with and without the fix:** 7 cps for 60 s at six cut-off detectors was located 45 m off on one of three seeds. On another it had no alarm,
   unless a second source, which arrived 20 s later and 226 m away, was left out. A backfill of 450 s gives the same. The cause was not traced.
 - **Tests:** `tests/engine/test_old_backfill.py`, with expected failures for what is open.
+
+[Reruns](late-reruns.md) have since replaced this fix, and its test cases pass.

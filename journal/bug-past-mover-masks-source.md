@@ -23,3 +23,5 @@ no later estimate once the newest readings lack it.
 **Open.** That extrapolated passage masks a source within about 100 m of the road in those seconds. A fix has to follow the track again as its backfill arrives.
 
 **Tests.** `test_a_standing_source_in_the_outage_of_a_moving_one_is_located`; `tests/engine/test_open_tracks.py` for what is open.
+
+[Reruns](late-reruns.md) have since replaced this fix, and its test cases pass.

@@ -27,3 +27,5 @@ A source that stood within 60 m of the path during the outage has no standing es
 Since 0.5.0 the first course is that of a fitted path ([moving-sources.md](moving-sources.md)). The recorded seed with a wrong heading passes; the 48 were not repeated.
 
 **Tests.** `tests/engine/test_backfill.py`; `tests/engine/test_open_tracks.py`.
+
+[Reruns](late-reruns.md) have since replaced this fix, and its test cases pass.

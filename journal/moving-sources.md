@@ -68,15 +68,35 @@ A threshold of 2.5 nats for a standing successor broke a source that parks on it
 
 On the port that is 88% of the oracle's, so **the gate of 93% is missed**. It had 5 duplicate incidents against 2. The engine's CPU time on these kinds is 1.7 to 2.4 times that of 0.4.0.
 
-## Not merged: the departure test
+## The departure test
 
-`experiments/path_departure.patch` applies to 32ea6df. It replaces the drift test by a fitted path, which must beat the standing source with any one step. It also
-follows a neighbor's mover from 1 cps on, releases detectors that were taken for faulty as a path passed them, and widens the subtraction's variance above a scatter of 0.25.
-It gained nothing significant on tuning seeds: 68 against 66 of 96 beside a mover, and 46 against 48 of 64 on the port, where patients with an extra id fell from 7 of 32 to 3 of 31 (with the standing scene).
+A slow source was taken to stand, and the scene explained its misfit by further sources. A standing track whose position or strength has shifted is now tested with a fitted path,
+which must beat the standing source with any one step. That replaced the drift test on straight paths. With it, a neighbor's mover is followed from 1 cps on, and detectors that were taken for
+faulty as a path passed them are released.
 
-On 96 fresh seeds from 4150000, 62 alarmed in time (0.4.0: 36; oracle: 74), and 4 trials had a wrong incident (0), which is significantly worse.
-Six tests failed with it, and their causes were not traced. Three in `test_cleaning_stage.py` have a source that wraps every counter, which the departure test should probably skip.
-The others are one case each in `test_motion.py`, `test_parked_source.py` and `test_open_tracks.py`.
+At first it gained nothing, had wrong incidents in 4 of 96 trials (0.4.0: none), and failed six tests. The causes were these:
+
+| Symptom | Cause | Now |
+|---|---|---|
+| A source that wraps every counter moved | Wrapped counts jump at random, which fits any path | No departure is tested among them |
+| A walker at the site's edge left a chain of ghosts | The path began on the wrong side of a detector, and no Gauss-Newton step crosses one. The residual became a standing source. | A path is also fitted from halfway to such a trial, without it |
+| Cargo that had parked took the threat beside it, and got a new id | The threat's older rise widened the arrival of the nearest standing track | A rise from before a source parked is not that source's |
+| A threat took the id of a walker who had paused | Her track was fading, and a fading track could be continued by any new one | Not by one that was seen at the same time |
+
+The scene also refused every source within 4 spacings of a moving one. It now refuses only one that the subtracted sources outshine at its own peak.
+
+`beside-mover`, 139 tuning seeds from 4550000. The oracle alarms in time on 97.
+
+| Engine | In time | Missed | Extra ids | Shared ids | Wrong incidents | CPU, s |
+|---|---|---|---|---|---|---|
+| The standing scene, before its local refits | 95 | 35 | 9 | 9 | 4 | 641 |
+| With the departure test, and all of the above | 95 | 35 | 7 | 8 | 2 | 556 |
+
+So it gains no alarm. The test alone, on 143 seeds, had 97 in time against 99, with 11 extra ids against 9 and 5 wrong incidents against 4.
+
+The commonest late alarm is a source beside one detector, which ties with a fault of that detector. The paths' own fit has it within 10 s. Its odds against the fault start at -4 to -6 nats, as they
+should, and gain about 1 nat in 20 s beside a mover of 60 cps or more, because the mover's scatter can explain what the other detectors see. The guess that the subtraction
+absorbed this evidence was wrong: the joint fit has no more of it.
 
 ## Still open
 
@@ -85,6 +105,7 @@ The others are one case each in `test_motion.py`, `test_parked_source.py` and `t
   such a track again before the change test, and both seeds pass.
 - **A mover with a wrong path** leaves a residual that passes for a standing source, mostly beyond a border or beside a second mover.
 - **A listed threat can be lost** where 0.4.0 holds it: `working-port` seeds 4250002 and 4250005 (grid, fixed), and 4250004 and 4250014 (harbor, composed). The cause was not traced.
+- **A track that has just parked** can lose its key in the scene to an unexplained step nearby, and with it its id (`beside-mover` 4550080, grid, composed).
 - **A faint mover and a target within 40 m** can share one track. The search has no move that splits a path.
 - **Beside a mover that is too strong to see past**, `clear` is withheld, but no `unverified` item locates the cells.
 - **Paths have a solver of their own.** The tests of standing sources see a path only as a subtracted rate with a variance.
