@@ -60,6 +60,12 @@ def test_any_return_sounds(desk, disposition, is_answered_after_loss, region, af
     assert incident.acknowledged_by is None
 
 
+def test_an_incident_that_a_fault_fits_better_says_so_and_still_sounds(desk):
+    assert not desk["a"].may_be_fault
+    desk.report(may_be_fault=True)
+    assert (desk["a"].may_be_fault, desk["a"].needs_attention) == (True, True)
+
+
 @pytest.mark.parametrize("disposition", [None, "threat", *ALL_CLEARS])
 @pytest.mark.parametrize(
     ("fields", "change"),

@@ -12,28 +12,6 @@ from tests.engine.synthetic import START_S, SyntheticSite, list_incidents
 ONSET_S = START_S + 200
 
 
-@pytest.mark.xfail(
-    raises=AssertionError, reason="the sum of its pulses is only an `unverified` item"
-)
-def test_a_source_that_is_on_for_ten_seconds_of_each_minute_alarms():
-    for seed in range(6):
-        site = SyntheticSite(1400, seed)
-        point = site.generator.uniform(100, 290, 2)
-        for first_s in range(ONSET_S, site.end_s, 60):
-            site.add_source(point, 5.0, first_s, first_s + 10)
-        assert list_incidents(site.replay()[1])
-
-
-@pytest.mark.xfail(
-    raises=AssertionError, reason="a source among them alarms before the ring refutes it"
-)
-def test_five_adjacent_counters_that_step_up_by_15_percent_raise_no_alarm():
-    for seed in range(12):
-        site = SyntheticSite(400, seed)
-        site.rates[ONSET_S:, find_nearest(site, (180, 200), 5)] *= 1.15
-        assert list_incidents(site.replay()[1]) == []
-
-
 @pytest.mark.xfail(reason="rising rain hides that its ring is quiet", raises=AssertionError)
 def test_one_detector_that_steps_up_in_rising_rain_raises_no_alarm():
     site = SyntheticSite(300, 3430014)

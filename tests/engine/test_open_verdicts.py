@@ -5,7 +5,6 @@ import math
 import numpy as np
 import pytest
 
-from tests.engine.misreporting import find_nearest
 from tests.engine.synthetic import (
     START_S,
     SyntheticSite,
@@ -14,25 +13,10 @@ from tests.engine.synthetic import (
 )
 
 ONSET_S = START_S + 200
-CENTER = (180, 200)
 
 
 def mark_known_issue(reason):
     return pytest.mark.xfail(reason=reason, raises=AssertionError)
-
-
-def check_precondition(is_satisfied, description):
-    """Fail with an exception other than the AssertionError that the xfail mark expects."""
-    if not is_satisfied:
-        pytest.fail(f"precondition not satisfied: {description}")
-
-
-@mark_known_issue("a source among the counters alarms before their neighbors refute it")
-def test_eight_adjacent_counters_that_double_raise_no_alarm():
-    site = SyntheticSite(400)
-    check_precondition(not list_incidents(site.replay()[1]), "no alarm without the fault")
-    site.rates[ONSET_S:, find_nearest(site, CENTER, 8)] *= 2
-    assert list_incidents(site.replay()[1]) == []
 
 
 @mark_known_issue("one second of wrapped counts can fit a located source")

@@ -1,13 +1,22 @@
 """Sources whose single pulses raise no alarm, and bursts without a source."""
 
+import math
+
 import numpy as np
 import pytest
 
+from gammamesh.engine import RegionMonitor
 from gammamesh.model.decision import Acceptance, Cause, Verdict
 from tests.engine.builders.false_clears import assert_located
 from tests.engine.builders.gradual_sources import run_until
 from tests.engine.misreporting import find_nearest
-from tests.engine.synthetic import START_S, SyntheticSite, get_standing_decision
+from tests.engine.synthetic import (
+    CONFIG,
+    START_S,
+    SyntheticSite,
+    get_standing_decision,
+    list_incidents,
+)
 
 PERIOD_S = 512
 """The engine compares long-term rates this often."""
@@ -67,6 +76,37 @@ def test_only_an_acceptance_of_its_item_covers_a_pulsed_source(is_earlier):
     assert bool(decisions[-1].unverified) == is_earlier
 
 
+@pytest.mark.parametrize("seed", range(6))
+def test_a_source_that_is_on_for_ten_seconds_of_each_minute_alarms(seed):
+    site = SyntheticSite(1400, seed)
+    point = site.generator.uniform(100, 290, 2)
+    for first_s in range(ONSET_S, site.end_s, 60):
+        site.add_source(point, 5.0, first_s, first_s + 10)
+    monitor, decisions = site.replay()
+    assert monitor.get_health().detector_faults == ()
+    source = [d for d in decisions if d.sources][-1].sources[0]
+    assert math.dist((source.x_m, source.y_m), point) < 25
+    assert 2.5 < source.strength_cps < 10
+
+
+def test_a_series_of_pulses_alarms_once_across_a_restart():
+    site = create_pulsed_site(5, 0)[0]
+    counts = site.draw_counts()
+    monitor = site.create_monitor(counts)
+    decisions = run_until(monitor, counts, ONSET_S + 2 * PERIOD_S)
+    assert len(list_incidents(decisions)) == 1
+    restarted = RegionMonitor(site.layout, CONFIG, monitor.export_state())
+    restarted.apply_decision(decisions[-1])
+    assert list_incidents(run_until(restarted, counts, site.end_s)) == []
+
+
+def test_adjacent_counters_with_periodic_interference_are_quarantined():
+    site = SyntheticSite(1000, 1)
+    times_s, slots = np.arange(site.end_s), find_nearest(site, (180, 200), 4)
+    site.rates[np.ix_((times_s % 60 < 10) & (times_s >= ONSET_S), slots)] += 10
+    assert site.replay()[0].get_health().quarantined_slots == tuple(sorted(slots))
+
+
 def replay_interference(seed, detector_count, excess_cps, duration_s):
     """Return the decisions if adjacent counters gain `excess_cps` each for 10 s a minute."""
     site = SyntheticSite(duration_s, seed)
@@ -75,9 +115,6 @@ def replay_interference(seed, detector_count, excess_cps, duration_s):
     return site.replay()[1]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-periodic-interference.md"
-)
 @pytest.mark.parametrize(
     ("field_name", "seeds", "detector_count", "excess_cps", "duration_s"),
     [

@@ -16,7 +16,6 @@ def replay_restart(site, slots):
     return site.replay(counts)[1]
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="journal/bug-restarted-counters-alarm.md")
 @pytest.mark.parametrize(
     ("count", "settling_s", "ratios", "seed"),
     [

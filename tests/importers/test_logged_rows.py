@@ -73,12 +73,7 @@ def test_a_gateway_that_misreports_is_named_and_raises_no_alarm(path, name, inte
     assert {item.detector for item in log.faults} == set(slots)
 
 
-UNNAMED_NOISE = pytest.mark.xfail(
-    reason="eight rows may not show noise", raises=AssertionError, strict=True
-)
-
-
-@pytest.mark.parametrize("seed", [3430007, 3430080, pytest.param(3430017, marks=UNNAMED_NOISE)])
+@pytest.mark.parametrize("seed", [3430007, 3430080, 3430017])
 def test_adjacent_loggers_that_are_noisy_for_eight_rows_raise_no_alarm(path, seed):
     site = SyntheticSite(1500, seed)
     sums = draw_sums(site, 60)

@@ -76,7 +76,6 @@ def test_a_standing_source_without_an_alarm_is_never_cleared():
     assert "clear over a standing source" not in [item.metric for item in findings.violations]
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="journal/bug-suspected-source-in-rain-missed.md")
 @pytest.mark.timeout(3000)
 @pytest.mark.parametrize(("layout", "seed"), [("grid", 2000405), ("harbor", 2000537)])
 def test_each_suspected_source_in_a_learned_shower_alarms(layout, seed):

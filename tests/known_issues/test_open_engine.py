@@ -12,7 +12,6 @@ from gammamesh.evaluation.composed.runner import run_scenario
 from gammamesh.evaluation.composed.timeline import Timeline
 from gammamesh.simulator.composed.events import Emitter
 from gammamesh.simulator.composed.sites import SiteLayout
-from tests.engine.builders.absence import REMOVAL_S, build_site
 from tests.engine.misreporting import find_nearest
 from tests.engine.synthetic import SyntheticSite
 from tests.importers.test_import_commands import list_alarms, run_gammamesh
@@ -42,7 +41,7 @@ def replay_interval_log(directory, site, is_logged):
     return replay_counts(directory, "counts.csv")
 
 
-@pytest.mark.xfail(reason="their decaying excess fits a source", raises=AssertionError)
+@pytest.mark.xfail(reason="journal/bug-restarted-counters-alarm.md", raises=AssertionError)
 def test_four_adjacent_loggers_that_restart_with_high_counts_raise_no_alarm(tmp_path):
     site = SyntheticSite(7500)
     is_logged = np.ones((site.end_s // INTERVAL_S, len(site.points)), bool)
@@ -82,14 +81,6 @@ def test_a_source_that_a_first_shower_hides_alarms_within_four_hours(seed):
     scenario = compose_scenario("weather-delay", SiteLayout("harbor"), seed)
     timeline = Timeline(scenario, run_scenario(scenario, GROUND_TRUTHS["composed"]))
     assert [emitter for emitter in timeline.emitters if not timeline.list_reports(emitter)] == []
-
-
-@pytest.mark.xfail(
-    reason="journal/bug-first-shower-ends-standing-source.md", raises=AssertionError, strict=False
-)
-def test_low_rain_responses_do_not_end_a_young_standing_source():
-    _, decisions = build_site(36, None, duration_s=2400).replay()
-    assert all(decision.sources for decision in decisions if decision.time_s > REMOVAL_S)
 
 
 def test_a_standing_source_that_arrives_around_a_first_shower_stays_in_alarm():

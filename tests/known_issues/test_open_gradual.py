@@ -33,6 +33,5 @@ def test_a_source_that_grows_under_a_stack_between_four_detectors_alarms_at_its_
     assert_estimate(replay_growth_under_stack(POINT, seed)[-1], 14)
 
 
-@OPEN_BUG
 def test_growth_by_the_target_after_an_acceptance_is_not_cleared_while_it_rains():
     assert_never_clear(replay_acceptance_in_rain(8), ONSET_S + round(25.2 * HOUR_S))

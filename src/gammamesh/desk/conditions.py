@@ -14,7 +14,13 @@ from gammamesh.desk.types.schema import (
     SiteAttention,
     Sound,
 )
-from gammamesh.desk.types.wording import CAUSE_TEXTS, REASON_TEXTS, format_strength, name_regions
+from gammamesh.desk.types.wording import (
+    CAUSE_TEXTS,
+    FAULT_CAVEAT,
+    REASON_TEXTS,
+    format_strength,
+    name_regions,
+)
 from gammamesh.model.decision import Cause, Reason, Verdict
 
 CAUSE_ORDER = (
@@ -103,11 +109,12 @@ def _describe_incident(incident: Incident, instruction: str) -> Condition:
         f"{bound}{format_strength(incident.strength_cps)} cps "
         f"({incident.strength_text.partition(':')[0].lower()}), located with 95% confidence"
     )
+    caveats = [FAULT_CAVEAT] * incident.may_be_fault
     sound: Sound = "escalated" if incident.escalated else "alarm"
     return Condition(
         kind="incident",
         title="Escalated. " * incident.escalated + incident.headline,
-        detail=". ".join([facts, *incident.changes, instruction]),
+        detail=". ".join([facts, *caveats, *incident.changes, instruction]),
         sound=sound if incident.needs_attention else None,
         incident=incident.incident,
         regions=(incident.region,),

@@ -132,7 +132,7 @@ class DryComparison:
                 if min(self.measure_alarm_margins(candidate, fit)) >= 0:
                     self._due_s = 0.0
                     contrast = candidate.contrast
-                    yield candidate, _replace_steps(fit, index, contrast.steps, contrast.weights)
+                    yield candidate, fit.replace_steps(index, contrast.steps, contrast.weights)
 
     def measure_alarm_margins(self, candidate: Candidate, fit: Fit) -> tuple[float, float]:
         """Return the nats by which `candidate` exceeds the alarm and corroboration thresholds."""
@@ -159,7 +159,7 @@ class DryComparison:
         ratios = (difference.steps / difference.responses)[is_used]
         rise = float(np.quantile(ratios, RISE_QUANTILE))
         steps = difference.steps - rise * difference.responses
-        screened = _replace_steps(fit, index, steps, difference.compute_weights(rise))
+        screened = fit.replace_steps(index, steps, difference.compute_weights(rise))
         onset = int(fit.edges_s[index]), int(fit.edges_s[first + 1])
         mixture: list[tuple[Contrast, Marginal]] = []
         for _ in range(MAX_PEAK_COUNT):
@@ -217,9 +217,3 @@ class DryComparison:
                 contrasts, marginals, log_weights, strict=True
             )
         ]
-
-
-def _replace_steps(fit: Fit, index: int, steps: Floats, weights: Floats) -> Fit:
-    outputs = fit.outputs.copy()
-    outputs[index, : smoother.INFORMATION + 1] = steps * weights, weights
-    return fit._replace(outputs=outputs)

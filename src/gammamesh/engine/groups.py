@@ -1,16 +1,22 @@
-"""A fault that steps a group of detectors alike, as a rival of a source.
+"""Faults that several detectors share, as rivals of a source.
 
-Detectors that share a power feed, a cable or a gateway can step together, each by about the same
-fraction of its level. The others do not rise at all, whereas a source lifts its surroundings.
+Detectors on one power feed, cable or gateway can step together. The others do not rise at all,
+whereas a source lifts its surroundings. Such a group is either a compact set of detectors that
+rise by about the same fraction, or the detectors that have just shared an outage, each of which
+may restart with an excess of its own (journal/counter-groups.md).
 """
 
 import math
+from typing import NamedTuple
 
 import numpy as np
 
-from gammamesh.engine.arrays import Floats, Indexes, compile_kernel
+from gammamesh.engine.arrays import Flags, Floats, Indexes, Span, compile_kernel
+from gammamesh.engine.changes import find_bins
 from gammamesh.engine.contrast import Contrast
 from gammamesh.engine.counters.rises import MANY_COUNT
+from gammamesh.engine.geometry import Geometry
+from gammamesh.engine.history import Fit
 from gammamesh.engine.hypotheses import (
     FAULT_LOG_DENSITY,
     IMPOSSIBLE,
@@ -19,12 +25,17 @@ from gammamesh.engine.hypotheses import (
     sum_logs,
 )
 from gammamesh.engine.parameters import PARAMETERS
+from gammamesh.engine.readings import PAGE_S
+from gammamesh.engine.time_courses import measure_fall
 
-GROUP_NATS = 6.5
+GROUP_NATS = 4.5
 """[tuned] Odds against any one compact group's step, relative to one detector's.
 
 Lower odds delay the sources that lie between three detectors (journal/counter-groups.md).
 """
+RESTART_NATS, MAX_SETTLING_NATS = -1.5, 4.0
+"""[tuned] Odds of high counts after a shared outage, relative to one detector's step in it, and the
+most that their fall adds. A source may leave too, and higher odds lose those that do."""
 UNCERTAIN_NATS = PARAMETERS.exclusion_nats / 2
 """[tuned] The most that an uncertain group leads a source by: enough to delay, not to refute."""
 MIN_GROUP_SIZE, MAX_GROUP_SIZE = 3, 40
@@ -38,7 +49,7 @@ A line of detectors thus has long odds: in a logger's row, a passing source lift
 """
 REACH_SPACINGS = 8.0
 """[physics] The widest group."""
-SCATTER_SDS = 0.05, 0.15
+SCATTER_SDS, RESTART_SCATTER_SDS = (0.05, 0.15), (0.25, 0.6, 1.5)
 """[tuned] Spreads of the members' steps. Each is equally likely."""
 MIN_MEMBER_SHARE = 0.4
 """[tuned] Of a group's rise. A lower member only pads out a source's two nearest detectors."""
@@ -114,44 +125,93 @@ def _measure_ring(rises: Floats, positions: Floats, members: Indexes) -> float:
     return float(rises[others[:count]].mean() - rises[others[-count:]].mean()) if count else 0.0
 
 
-def integrate_group(
-    contrast: Contrast, levels_cps: Floats, positions: Floats, distances: Floats, excess: Floats
-) -> tuple[float, Indexes]:
-    """Return the Bayes factor of a group's step in `contrast`, per detector, and its slots by z.
+class Group(NamedTuple):
+    """The Bayes factor of a shared step, per detector, and its slots from the highest z on."""
 
-    `distances` [slots] are from the peak, in spacings. The group contains the detector that gives
-    most evidence of the source's `excess` [slots]. The step's logarithm is uniform, as one faulty
-    detector's is. The rain field is integrated out for this pattern, because the rough field that
-    a source needs to fit a group would hide that the ring is quiet.
+    nats: float = IMPOSSIBLE
+    slots: tuple[int, ...] = ()
+
+
+class Restart(NamedTuple):
+    """The slots that have shared an outage, and the odds that they returned with high counts."""
+
+    is_member: Flags
+    nats: float
+
+
+def find_restart(fit: Fit, onset: Span, index: int, excess: Floats) -> Restart | None:
+    """Return the outage around the `onset` of `excess` [slots] at bin `index`, if it has one.
+
+    Its slots lack more readings than a vehicle's shadow removes.
     """
-    is_read = (contrast.weights > 0) & (levels_cps > 0)
-    slots = np.flatnonzero(is_read & (distances < REACH_SPACINGS))
+    bins = find_bins(fit.edges_s, (onset[0] - PAGE_S, onset[1] + PAGE_S))
+    missing_s = np.diff(fit.edges_s)[bins].sum() - fit.sums[1, bins].sum(axis=0)
+    is_member = missing_s > PARAMETERS.shadow_s
+    if not is_member[excess.argmax()]:
+        return None
+    settling_nats = min(max(measure_fall(fit, excess, index), 0), MAX_SETTLING_NATS)
+    return Restart(is_member, RESTART_NATS + settling_nats)
+
+
+def integrate_group(
+    geometry: Geometry,
+    contrast: Contrast,
+    levels_cps: Floats,
+    slot: int,
+    excess: Floats,
+    restart: Restart | None = None,
+) -> Group:
+    """Return the likelier of a compact group's step in `contrast`, and that of a `restart`.
+
+    The group is near the peak's `slot`, and contains the detector that gives most evidence of the
+    source's `excess` [slots].
+    """
+    distances = geometry.compute_distances_m(geometry.get_point(slot)) / geometry.spacing_m
+    slots = np.flatnonzero((contrast.weights > 0) & (levels_cps > 0) & (distances < REACH_SPACINGS))
     if len(slots) < MIN_GROUP_SIZE + RING_COUNT:
-        return IMPOSSIBLE, slots[:0]
-    rises = contrast.steps[slots] / levels_cps[slots]
+        return Group()
+    rises, positions = contrast.steps[slots] / levels_cps[slots], geometry.positions[slots]
     common_rise = np.median(rises)
     if common_rise > contrast.field_limit + COMMON_ERROR:  # no rain lifts the others so fast
-        return IMPOSSIBLE, slots[:0]
+        return Group()
     rises -= common_rise
     weights = contrast.weights[slots] * levels_cps[slots] ** 2
     first = int((weights * rises * excess[slots] / levels_cps[slots]).argmax())
-    members, shape_nats = select_group(rises, weights, positions[slots], first)
-    members = members[np.argsort(-(rises * np.sqrt(weights))[members])]
-    rise = float(weights[members] @ rises[members] / (weights[members].sum() + 1e-30))
-    if rise <= 0 or (len(members) >= MANY_COUNT and rise > DOUBLED_SHARE):
-        return IMPOSSIBLE, members[:0]
-    if _measure_ring(rises, positions[slots], members) > MAX_RING_SHARE * rise:
-        return IMPOSSIBLE, members[:0]
-    slots, template = slots[members], np.zeros(len(levels_cps))
-    template[slots] = steps = rise * levels_cps[slots]
-    terms = []
+    members, shape_nats = select_group(rises, weights, positions, first)
+    options: list[tuple[Indexes, tuple[float, ...], float]] = []
+    options.append((members, SCATTER_SDS, -GROUP_NATS - shape_nats))
+    if restart is not None and restart.is_member[slots[first]]:
+        members = np.flatnonzero(restart.is_member[slots])
+        if 1 < len(members) <= min(MAX_GROUP_SIZE, len(slots) // 2):
+            options.append((members, RESTART_SCATTER_SDS, restart.nats))
+    best = Group()
+    for members, scatter_sds, prior_nats in options:
+        rise = float(weights[members] @ rises[members] / (weights[members].sum() + 1e-30))
+        if rise <= 0 or (len(members) >= MANY_COUNT and rise > DOUBLED_SHARE):
+            continue
+        if _measure_ring(rises, positions, members) <= MAX_RING_SHARE * rise:
+            own = slots[members[np.argsort(-(rises * np.sqrt(weights))[members])]]
+            nats = _integrate_steps(contrast, own, rise * levels_cps[own], scatter_sds)
+            best = max(best, Group(nats + prior_nats, tuple(own.tolist())))
+    return best
+
+
+def _integrate_steps(
+    contrast: Contrast, slots: Indexes, steps: Floats, scatter_sds: tuple[float, ...]
+) -> float:
+    """Return the Bayes factor of a multiple of about `steps` at `slots`.
+
+    Its logarithm is uniform, as one faulty detector's is. The rain field is integrated out for this
+    pattern, because the rough field that a source needs to fit a group would hide the quiet ring.
+    """
+    template, terms = np.zeros(len(contrast.steps)), []
+    template[slots] = steps
     for marginal in contrast.marginalize_each(template):
         selected = marginal.select(slots)
-        for sd in SCATTER_SDS:
+        for sd in scatter_sds:
             ratio, scores, information = add_scatter(*selected, (sd * steps) ** 2)
             sigmas = float(steps @ scores) / math.sqrt(steps @ information @ steps + 1e-30)
             sigmas = max(sigmas, 1.0)
             ratio += sigmas**2 / 2 - math.log(sigmas)
-            terms.append(marginal.log_weight + ratio - math.log(len(SCATTER_SDS)))
-    prior_nats = LOG_ROOT_TWO_PI + FAULT_LOG_DENSITY - GROUP_NATS - shape_nats
-    return sum_logs(np.array(terms)) + prior_nats, slots
+            terms.append(marginal.log_weight + ratio - math.log(len(scatter_sds)))
+    return sum_logs(np.array(terms)) + LOG_ROOT_TWO_PI + FAULT_LOG_DENSITY

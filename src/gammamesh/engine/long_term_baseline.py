@@ -5,13 +5,14 @@ baseline follows nothing that may be a source, and it includes the detectors tha
 for a rise. Its error is the detectors' drift, which the scatter of the whole region measures.
 """
 
+import math
 from collections import deque
 from typing import NamedTuple
 
 import numpy as np
 
 from gammamesh.engine import baselines, smoother
-from gammamesh.engine.arrays import Counts, Flags, Floats, Indexes
+from gammamesh.engine.arrays import Counts, Flags, Floats, Indexes, Point
 from gammamesh.engine.changes import Change, ChangeKind
 from gammamesh.engine.contrast import Contrast
 from gammamesh.engine.field import FieldModel
@@ -23,7 +24,7 @@ from gammamesh.engine.readings import sum_rows
 from gammamesh.engine.site_memory import LongTermExcess
 from gammamesh.engine.source_meter import MIN_NOISE_CPS, UNKNOWN_VARIANCE
 from gammamesh.engine.state import EngineState, LongTermRates
-from gammamesh.engine.unverified import find_accepted
+from gammamesh.engine.unverified import ITEM_REACH, MAX_ITEM_COUNT, find_accepted
 from gammamesh.model.decision import Acceptance
 from gammamesh.model.status import DetectorFault
 
@@ -54,6 +55,9 @@ FRINGE_REACH = 3.0
 
 OUTLIER_SIGMAS = 3.0
 """A detector this far from its baseline has changed by more than drift."""
+
+MIN_RAIN_VARIANCE_SHARE = 0.15
+"""[tuned] Of the modeled variance of the rain: the least that the measured scatter leaves."""
 
 CEILING_SIGMAS = 2.0
 """An accepted excess is at most this far above each of its measurements in rain."""
@@ -122,6 +126,7 @@ class LongTermBaseline:
     def __init__(self, geometry: Geometry, state: EngineState, history: History) -> None:
         self._geometry, self._state, self._history = geometry, state, history
         self.recent: deque[Residual] = deque(maxlen=RECENT_COUNT)
+        self._dry_state: Floats | None = None
 
     def update(self, fit: Fit) -> Residual | None:
         """Return the residual of the newest WINDOW_S, if they have readings, and learn from it."""
@@ -197,6 +202,19 @@ class LongTermBaseline:
             if not find_accepted(self._geometry, acceptances, np.array([item.point]), item.since_s)
         ]
 
+    def add_excess(self, point: Point, strength_cps: float, since_s: int) -> LongTermExcess | None:
+        """Return the open excess at `point`. Add one, if the region can list it."""
+        geometry, items = self._geometry, self.list_open_excesses()
+        for item in items:
+            if math.dist(point, item.point) < ITEM_REACH * geometry.spacing_m:
+                return item
+        is_outside = geometry.get_distance_outside_m(point) >= geometry.spacing_m / 2
+        if is_outside or len(items) >= MAX_ITEM_COUNT:
+            return None
+        item = LongTermExcess(point, float(strength_cps), since_s)
+        self._state.site_memory.long_term_excesses.append(item)
+        return item
+
     def find_rise_times(self, latest_s: int) -> Indexes:
         """Return since when each slot has exceeded its baseline, and at most `latest_s`."""
         rates = self._state.long_term_rates
@@ -227,8 +245,12 @@ class LongTermBaseline:
         is_read, first = (reading_counts > 0) & (rates.rates_cps > 0), fit.find_bin(first_s)
         kinds = ChangeKind.SOURCE, ChangeKind.OBSTRUCTION
         known_cps, change_variances = self._sum_changes(first_s, kinds)
-        rain_cps, variances = _predict_rain(fit, first)
-        variances += fit.dispersion * (means_cps + MIN_NOISE_CPS) / np.maximum(reading_counts, 1)
+        is_dry = fit.get_peak_wetness(first) <= baselines.MAX_WETNESS
+        if is_dry or self._dry_state is None:
+            self._dry_state = fit.states[-1].copy()
+        rain_cps, rain_variances = _predict_rain(fit, first, self._dry_state)
+        variances = fit.dispersion * (means_cps + MIN_NOISE_CPS) / np.maximum(reading_counts, 1)
+        variances += rain_variances
         drift_variances = (PARAMETERS.open_level_sd * levels_cps) ** 2
         is_quiet = is_read & (change_variances < variances + drift_variances)
         steps = means_cps - known_cps - rain_cps - levels_cps
@@ -240,6 +262,10 @@ class LongTermBaseline:
             variances += np.clip(steps, 0, -common * levels_cps) ** 2
         drift = self._measure_drift(fit, steps / levels_cps, variances / levels_cps**2, is_quiet)
         variances += np.maximum(drift * levels_cps**2, drift_variances)
+        if not is_dry and is_quiet.any():  # the scatter also shows a smaller error of the rain
+            surplus = max(PARAMETERS.open_level_sd**2 - drift, 0)
+            share = surplus / (np.median((rain_variances / levels_cps**2)[is_quiet]) + 1e-30)
+            variances -= min(share, 1 - MIN_RAIN_VARIANCE_SHARE) * rain_variances
         residual = Residual(
             first_s,
             steps,
@@ -248,7 +274,7 @@ class LongTermBaseline:
             np.maximum((1 + common) * levels_cps + rain_cps, 1e-9),
             reading_counts * is_read,
             is_quiet,
-            fit.get_peak_wetness(first) <= baselines.MAX_WETNESS,
+            is_dry,
         )
         return residual, common
 
@@ -335,16 +361,17 @@ class LongTermBaseline:
         np.minimum(references_cps, residual.backgrounds_cps, out=references_cps, where=is_lifted)
 
 
-def _predict_rain(fit: Fit, first: int) -> tuple[Floats, Floats]:
+def _predict_rain(fit: Fit, first: int, dry_state: Floats) -> tuple[Floats, Floats]:
     """Return the rain's mean cps [slots] from bin `first` on, and its variance.
 
-    The fitted field holds a part of any source, so only its median gives the mean.
+    The fitted field and responses hold a part of any source that has come in this rain. So only
+    the field's median gives the mean, and the responses are those of the smoother's `dry_state`.
     """
-    newest = fit.states[-1]
-    levels_cps, responses = newest[smoother.REFERENCE], newest[smoother.RESPONSE]
+    state = np.where(dry_state[smoother.REFERENCE] > 0, dry_state, fit.states[-1])
+    levels_cps, responses = state[smoother.REFERENCE], state[smoother.RESPONSE]
     rises = fit.outputs[first, smoother.MEAN_FIELD] - fit.weathers[-1, smoother.DRY_FIELD]
     rise = max(float(np.median(rises)), 0.0)
-    response_variances = newest[smoother.P_RR] + (fit.repeat_sd * levels_cps) ** 2
+    response_variances = state[smoother.P_RR] + (fit.repeat_sd * levels_cps) ** 2
     field_error = PARAMETERS.field_error_sd * fit.weathers[first:, smoother.SPREAD].mean()
     variances = np.maximum(rises, rise) ** 2 * response_variances + (field_error * levels_cps) ** 2
     return rise * responses, variances

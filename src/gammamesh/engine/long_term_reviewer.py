@@ -9,7 +9,7 @@ from collections.abc import Iterator
 
 import numpy as np
 
-from gammamesh.engine.arrays import NEVER_S, Counts, Flags, Floats, Point, Span
+from gammamesh.engine.arrays import NEVER_S, Floats, Point, Span
 from gammamesh.engine.changes import ChangeKind, build_correction
 from gammamesh.engine.classifier import PATCH_SIZE
 from gammamesh.engine.contrast import Contrast, Marginal
@@ -29,20 +29,18 @@ from gammamesh.engine.long_term_baseline import (
 )
 from gammamesh.engine.long_term_peaks import Peak, classify_peak
 from gammamesh.engine.parameters import PARAMETERS
-from gammamesh.engine.pulse_search import PulseSearch
-from gammamesh.engine.pulses import compare_pulses, time_bursts
-from gammamesh.engine.site_memory import LongTermExcess
+from gammamesh.engine.pulses import SEARCHED_S, PulseReviewer
+from gammamesh.engine.source_changes import RIVAL_ODDS
 from gammamesh.engine.source_meter import UNKNOWN_VARIANCE, SourceMeter
 from gammamesh.engine.source_prior import MAX_MISFIT_RATIO
 from gammamesh.engine.state import EngineState
 from gammamesh.engine.tables import Tables
 from gammamesh.engine.track import Track, TrackState
 from gammamesh.engine.tracker import Tracker
-from gammamesh.engine.unverified import ITEM_REACH, MAX_ITEM_COUNT, find_accepted
+from gammamesh.engine.unverified import ITEM_REACH
 from gammamesh.engine.yards import Yards
-from gammamesh.model.status import DetectorFault
 
-PERIOD_S = 512
+PERIOD_S = SEARCHED_S
 MAX_PEAK_COUNT = 6
 
 MIN_TARGET_SHARE = 0.7
@@ -73,12 +71,13 @@ class LongTermReviewer:
         meter: SourceMeter,
         tracker: Tracker,
         incidents: Incidents,
+        pulses: PulseReviewer,
     ) -> None:
         self._geometry, self._field, self._cells = tables.geometry, tables.field, tables.cells
         self._thresholds = tables.thresholds
         self._state, self._baseline, self._meter = state, baseline, meter
         self._tracker, self._incidents = tracker, incidents
-        self._pulse_search = PulseSearch(self._geometry, self._thresholds)
+        self._pulses = pulses
 
     def review(self, fit: Fit) -> bool:
         """Compare the counts of `fit`, if that is due. Return whether the model has changed."""
@@ -126,38 +125,25 @@ class LongTermReviewer:
             if not tracks:
                 if self._is_source(peak, residual) and self._add_source(peak, residual, fit):
                     return True
-                self._add_excess(peak, residual)
-        self._review_pulses(known, residual, fit)
+                self._baseline.add_excess(peak.point, peak.strength_cps, residual.first_s)
+        self._review_acceptances(known, residual)
+        self._pulses.review(residual, fit)
         return False
 
-    def _review_pulses(self, known: list[Point], residual: Residual, fit: Fit) -> None:
-        """Begin an excess wherever the sum of several pulses has the shape of a source."""
-        acceptances = self._state.acceptances.values()
-        for point, first_s, counts, phases in self._list_pulses(residual, fit):
-            is_accepted = find_accepted(self._geometry, acceptances, np.array([point]), first_s)[0]
-            if is_accepted or any(self._is_near(point, other) for other in known):
-                continue
-            if pulses := compare_pulses(residual, counts, phases, fit.dispersion):
-                peak = self._find_peak(pulses, point)
-                if peak is not None and self._is_source(peak, pulses, -MAX_LEAD_NATS):
-                    # The test that ends an excess sees its mean strength.
-                    mean_cps = float(phases[0].mean()) * peak.strength_cps
-                    self._add_excess(peak._replace(strength_cps=mean_cps), pulses)
+    def _review_acceptances(self, known: list[Point], residual: Residual) -> None:
+        """Begin an excess where rain may hide that an accepted one has grown by the target.
 
-    def _list_pulses(
-        self, residual: Residual, fit: Fit
-    ) -> Iterator[tuple[Point, int, Counts, Flags]]:
-        """Yield the position, earliest onset, counts and phases of each series of pulses."""
-        for slot, item in self._state.quarantines.items():
-            if item.fault is DetectorFault.BURSTING and item.end_s > residual.first_s:
-                counts = self._baseline.read_counts(fit.end_s)
-                phases = time_bursts(residual, counts, slot, fit.dispersion)
-                yield self._geometry.get_point(slot), item.first_s, counts, phases
-        counts = self._baseline.read_counts(fit.end_s, PERIOD_S)
-        for point, is_on in self._pulse_search.find_pulses(counts):
-            items = self._state.site_memory.long_term_excesses
-            onsets_s = [item.since_s for item in items if self._is_near(point, item.point)]
-            yield point, min(onsets_s, default=residual.first_s), counts, np.array([is_on, ~is_on])
+        Its position is known, so it needs no margin for a search over the region.
+        """
+        target_cps = self._cells.target_cps
+        for item in () if residual.is_dry else self._state.acceptances.values():
+            point = item.x_m, item.y_m
+            if item.is_revoked or any(self._is_near(point, other) for other in known):
+                continue
+            template = target_cps * self._geometry.compute_responses(np.array([point]))[0]
+            score, information = _project_template(self._marginalize(residual, template), template)
+            if residual.first_s > item.time_s and score - information / 2 >= RIVAL_ODDS:
+                self._baseline.add_excess(point, target_cps, residual.first_s)
 
     def _list_peaks(self, residual: Residual) -> Iterator[Peak]:
         """Yield the highest peaks. A mast that stands out alone is left out of the later ones."""
@@ -245,16 +231,6 @@ class LongTermReviewer:
         track = self._tracker.add_grown_track(estimate, window, onset_s, span)
         track.offsets_cps, track.compared_s = peak.mixture.shadow_cps, span[0]
         return track
-
-    def _add_excess(self, peak: Peak, residual: Residual) -> None:
-        geometry, items = self._geometry, self._baseline.list_open_excesses()
-        if (
-            len(items) < MAX_ITEM_COUNT
-            and geometry.get_distance_outside_m(peak.point) < geometry.spacing_m / 2
-            and not any(self._is_near(peak.point, item.point) for item in items)
-        ):
-            item = LongTermExcess(peak.point, peak.strength_cps, residual.first_s)
-            self._state.site_memory.long_term_excesses.append(item)
 
     def _end_excesses(self, residual: Residual, explained: list[Point]) -> None:
         """End the excesses that dry counts exclude, or that lie at the points `explained`.
@@ -400,15 +376,25 @@ class LongTermReviewer:
         score, information = _project_template(marginal, signal_cps)
         ratio, change_nats = score / information, (score - information) ** 2 / information / 2
         is_grown = ratio > MIN_STRENGTH_RATIO and self._is_corroborated(marginal, signal_cps)
-        is_weaker = ratio < 1 / MIN_STRENGTH_RATIO and residual.is_dry
+        is_weaker = ratio < 1 / MIN_STRENGTH_RATIO
         min_nats = _get_factor(residual) * PARAMETERS.support_nats
+        if is_weaker and not residual.is_dry:
+            min_nats = PARAMETERS.change_nats
         if not (is_grown or is_weaker) or change_nats < min_nats:
+            return False
+        # Only `ratio` allows for the pattern of the rain, which the locator takes for a remnant.
+        is_absent = information / 2 - score >= min_nats
+        is_gone = ratio * previous.strength_cps < CONTAINED_SHARE * self._cells.target_cps / 2
+        # Sheltered detectors lack the rain, so it must add less than the source.
+        rain_cps = fit.get_wetness() * residual.backgrounds_cps
+        is_gone &= residual.is_dry or bool(signal_cps**2 @ (signal_cps - rain_cps) > 0)
+        if is_weaker and not (residual.is_dry or (is_absent and is_gone)):
             return False
         residual = residual.recenter(max(ratio, 0) * signal_cps)
         window = residual.build_measurement()
         estimate = self._meter.locate_source(window, previous.point, previous.attenuation_per_m)
-        if estimate is None or not self._is_present(estimate):
-            if is_absent := information / 2 - score >= min_nats:
+        if estimate is None or not self._is_present(estimate) or (is_gone and is_absent):
+            if is_absent:
                 self._separate_source(track, signal_cps, residual, fit)
                 self._tracker.end_decayed(track, max(ratio, 0) * signal_cps, fit)
             return is_absent

@@ -301,6 +301,7 @@ class Publisher:
             or distance_m > max(estimate.radius_m - travel_m, POSITION_STEP * spacing_m)
             or is_sharper
             or _find_rise_time_s(track, record) > record.risen_s
+            or _may_be_fault(track, record) != record.may_be_fault
             or strength_change > max(STRENGTH_CHANGE_SIGMAS * estimate.log_sd, MIN_STRENGTH_CHANGE)
         )
 
@@ -332,6 +333,7 @@ class Publisher:
             velocity_m_s=(x_m_s, y_m_s),
             prior_duration_s=first_s - int(min(known_onset_s, track.first_s, first_s)),
             risen_s=_find_rise_time_s(track, record),
+            may_be_fault=_may_be_fault(track, record),
         ), citation
 
     def _extend_citation(self, citation: CitedReadings, track: Track) -> CitedReadings:
@@ -387,6 +389,13 @@ def _get_citation(incident: Incident) -> CitedReadings | None:
     """Return the readings behind the estimate of the incident's track, if there are any."""
     track = incident.track
     return track.citation.trim() if track and track.citation else None
+
+
+def _may_be_fault(track: Track, record: Source | None) -> bool:
+    """Return whether this or an earlier leader has refuted `track` since it last changed."""
+    logged_s = record.last_s if record and record.may_be_fault else 0
+    is_standing = track.state is not TrackState.MOVING
+    return is_standing and max(track.refuted_s, logged_s) > max(track.changed_s, track.risen_s)
 
 
 def _find_rise_time_s(track: Track, record: Source | None) -> int:

@@ -6,6 +6,7 @@ pulses in it. Periodic ones are found at a lower strength, by a harmonic sum and
 
 import math
 from collections.abc import Iterator
+from typing import NamedTuple
 
 import numpy as np
 from scipy import fft, sparse
@@ -28,12 +29,27 @@ CELL_SPACINGS, TAP_COUNT = 0.5, 12
 """[tuned] The distance between the tested positions, and the detectors that each one uses."""
 MIN_PERIOD_S, MAX_PERIOD_S, HARMONIC_COUNT, PADDING_FACTOR = 12, 170, 3, 4
 """[tuned] The periods that are searched, the harmonics of each, and the transform's padding."""
-PERIODIC_NATS = 31.0
-"""[spec] The harmonic sum that noise reaches about once in a million searches of a region."""
+PERIODIC_NATS = 23.0
+"""[spec] The harmonic sum that noise reaches about once in a thousand searches of a region."""
 RECURRENT_SIGMAS = 3.5
 """[tuned] The z of periodic pulses without their two best blocks, which one event can fill."""
 
 _PHASES, _DUTIES = np.arange(24) / 24, np.array([1 / 16, 1 / 9, 1 / 6, 1 / 4, 1 / 2])
+_FOLDING_NATS = math.log(len(_PHASES) * len(_DUTIES) * 128)
+"""The cost of the choice of a phase, a duty cycle, and one of the resolved periods."""
+
+
+class Pulses(NamedTuple):
+    """The seconds `is_on` at `point`, and the log of the number of such choices."""
+
+    point: Point
+    is_on: Flags
+    timing_nats: float
+
+
+def count_timing_nats(is_on: Flags) -> float:
+    """Return the cost of the start and the duration of each irregular pulse of `is_on`."""
+    return np.count_nonzero(is_on[1:] & ~is_on[:-1]) * math.log(ON_S * OFF_S)
 
 
 class PulseSearch:
@@ -43,20 +59,21 @@ class PulseSearch:
         self._points = build_grid(*geometry.build_axes(step_m))
         self._slots, self._responses = geometry.compute_nearest_responses(self._points, TAP_COUNT)
 
-    def find_pulses(self, counts: Counts) -> Iterator[tuple[Point, Flags]]:
-        """Yield each point that has pulses in `counts` [seconds, slots], and their seconds."""
+    def find_pulses(self, counts: Counts) -> Iterator[Pulses]:
+        """Yield the pulses in `counts` [seconds, slots]: the periodic ones, then irregular ones."""
         series = self._sum_cells(counts)
-        block_nats = _score_blocks(series)
-        capped_nats = block_nats.clip(max=MAX_BLOCK_SHARE * self._min_nats).sum(axis=1)
-        for cell, point in self._list_peaks(block_nats.sum(axis=1), capped_nats >= self._min_nats):
-            if not _has_step(series[cell]):
-                yield point, _decode_pulses(series[cell])
         frequencies_hz, powers = _sum_harmonics(series)
         nats = powers.max(axis=1)
         for cell, point in self._list_peaks(nats, nats >= PERIODIC_NATS):
             is_on = _fold_pulses(series[cell], frequencies_hz[powers[cell].argmax()])
             if _is_recurrent(series[cell], is_on) and not _has_step(series[cell]):
-                yield point, is_on
+                yield Pulses(point, is_on, _FOLDING_NATS)
+        block_nats = _score_blocks(series)
+        capped_nats = block_nats.clip(max=MAX_BLOCK_SHARE * self._min_nats).sum(axis=1)
+        for cell, point in self._list_peaks(block_nats.sum(axis=1), capped_nats >= self._min_nats):
+            if not _has_step(series[cell]):
+                is_on = _decode_pulses(series[cell])
+                yield Pulses(point, is_on, count_timing_nats(is_on))
 
     def _sum_cells(self, counts: Counts) -> Floats:
         """Return the z [cells, seconds] of a source in each cell."""

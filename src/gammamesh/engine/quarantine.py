@@ -24,6 +24,7 @@ from gammamesh.engine.history import FINE_PAGE_COUNT, Fit, History
 from gammamesh.engine.long_term_baseline import RISING_FAULTS
 from gammamesh.engine.readings import PAGE_S, sum_rows
 from gammamesh.engine.state import EngineState, Quarantine
+from gammamesh.engine.unverified import ITEM_REACH
 from gammamesh.model.status import DetectorFault
 
 CHECKED_S = FINE_PAGE_COUNT * PAGE_S - LOOKBACK_S
@@ -154,11 +155,18 @@ class Quarantines:
             for slot, quarantine in state.quarantines.items()
             # A withdrawn quarantine ends where it starts.
             if quarantine.end_s > max(quarantine.first_s, state.time_s - LISTED_S)
+            and not (quarantine.fault in RISING_FAULTS and self._sees_pulsed_source(slot))
         }
         for slot, (fault, _) in state.counter_faults.items():
             if not self.is_quarantined(slot):
                 faults[slot] = fault
         return faults
+
+    def _sees_pulsed_source(self, slot: int) -> bool:
+        """Such a counter is healthy. Its quarantine only keeps the pulses out of the background."""
+        point, reach_m = self._geometry.get_point(slot), ITEM_REACH * self._geometry.spacing_m
+        items = self._state.site_memory.long_term_excesses
+        return any(item.has_alarmed and math.dist(item.point, point) < reach_m for item in items)
 
     def check_counters(self, end_s: int, excess_cps: Floats) -> None:
         """Examine the pages before `end_s`. Known sources may add up to `excess_cps` in them."""

@@ -25,6 +25,7 @@ from gammamesh.engine.mover_tracker import MoverTracker
 from gammamesh.engine.parameters import PARAMETERS
 from gammamesh.engine.provisional import ProvisionalChanges
 from gammamesh.engine.publisher import Publisher
+from gammamesh.engine.pulses import PulseReviewer
 from gammamesh.engine.quarantine import Quarantines
 from gammamesh.engine.readings import PAGE_S
 from gammamesh.engine.residual_rises import ResidualRiseTest
@@ -101,8 +102,9 @@ class SecondReview:
             scene,
         )
         long_term = LongTermBaseline(geometry, own, history)
+        pulses = PulseReviewer(tables, own, long_term, classifier, tracker, quarantines)
         self._long_term_reviewer = LongTermReviewer(
-            tables, own, long_term, meter, tracker, incidents
+            tables, own, long_term, meter, tracker, incidents, pulses
         )
         self._removals = RemovalReviewer(
             tables, history, long_term, quarantines, tracker, incidents

@@ -3,7 +3,7 @@
 from msgspec import Struct, field
 
 from gammamesh.engine.arrays import Point
-from gammamesh.model.decision import UnverifiedItem
+from gammamesh.model.decision import Cause, UnverifiedItem
 
 
 class ObstructionSite(Struct, array_like=True):
@@ -15,11 +15,17 @@ class ObstructionSite(Struct, array_like=True):
 
 
 class LongTermExcess(Struct, array_like=True):
-    """The counts since `since_s` exceeded their long-term baseline like a source of this size."""
+    """The counts since `since_s` exceeded their long-term baseline like a source of this size.
+
+    The `cause` of a series of pulses is `detector` while faulty counters are likelier. It
+    `has_alarmed` once it has had its incident.
+    """
 
     point: Point
     strength_cps: float
     since_s: int
+    cause: Cause = Cause.POSSIBLE_SOURCE
+    has_alarmed: bool = False
 
 
 class SiteMemory(Struct, kw_only=True, omit_defaults=True):

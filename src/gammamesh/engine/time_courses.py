@@ -120,6 +120,16 @@ def _compare_dips(
     return sum_logs(dip_nats) - float(np.logaddexp(score**2 / (2 * precision), both_nats))
 
 
+def measure_fall(fit: Fit, template: Floats, index: int) -> float:
+    """Return the nats of a later fall of `template` [slots], given its step at edge `index`."""
+    scores, information = measure_steps(fit, np.argsort(-template)[:SLOT_COUNT], template)
+    slopes = information[index] / (information[index, index] + 1e-30)
+    falls = np.maximum(slopes * scores[index] - scores, 0)[index + 1 :]
+    precisions = (information.diagonal() - slopes * information[index])[index + 1 :]
+    nats = falls**2 / (2 * np.maximum(precisions, 1e-6 * information[index, index] + 1e-30))
+    return sum_logs(nats) - math.log(max(len(nats), 1))
+
+
 def compare_time_courses(
     fit: Fit, template: Floats, index: int, first_dip_s: int = -NEVER_S
 ) -> CourseOdds:

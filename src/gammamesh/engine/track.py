@@ -27,6 +27,7 @@ class Track(Struct, eq=False, kw_only=True):
     The counts support it from `first_s` through `last_s`. It was found at `found_s`, last grew or
     moved at `changed_s`, and was found to have left at `ended_s`.
     At `risen_s`, unless that is 0, its counts rose again by enough for the alarm of a new source.
+    At `refuted_s`, unless that is 0, the scene found that faulty counters explain it better.
     The counts exclude that it left before `present_s`.
     `course` is set while it moves, and `path` from its next review on. `earlier_change_ids` are its
     past positions and passages, and `passage_ids` those that `path` still revises, by page.
@@ -58,6 +59,7 @@ class Track(Struct, eq=False, kw_only=True):
     citation: CitedReadings | None = None
     offsets_cps: Floats | None = None
     risen_s: int = 0
+    refuted_s: int = 0
     compared_s: int = 0
     path: Path | None = None
     steps_cps: Floats | None = None

@@ -29,6 +29,10 @@ MIN_INTERVAL_S, MAX_INTERVAL_S = 4, 16
 REFINE_SHARE, RETEST_SHARE = 1 / 3, 1 / 10
 """[tuned] Of the age of a source, or of its possible change: the time to its next fit or test."""
 
+SCENE_ODDS = 1.5
+"""[tuned] The odds that the scene must give an end in rain whose own are below CHANGE_ODDS
+(journal/source-absence.md)."""
+
 WATCHED_CPS = 3.0
 """[tuned] A neighbor's source that adds less to every detector is tested only at page ends."""
 
@@ -161,6 +165,8 @@ class TrackReviewer:
             change_id = track.change_id
             if not is_withdrawn and self._change_test.exceeds_open_ground(track, result.span, fit):
                 return False
+            if not (is_unconfirmed or is_foreign) and self._may_be_rain(track, result.odds, fit):
+                return False
             if not is_withdrawn and self._scene.refute_end(track, result.span, fit):
                 return track.change_id != change_id
             tracker.end(track, result.span, fit)
@@ -173,6 +179,19 @@ class TrackReviewer:
             self._schedule(STEP_S + (fit.end_s - result.span[1]) * RETEST_SHARE)
             return False
         return True
+
+    def _may_be_rain(self, track: Track, odds: float, fit: Fit) -> bool:
+        """Return whether an error of the rain field may have given the `odds` of an end.
+
+        The change test takes that field as exact, and the scene fits it together with the source.
+        Without the scene's answer, no threshold is lowered.
+        """
+        if fit.get_wetness() <= baselines.MAX_WETNESS or odds >= PARAMETERS.removal_nats:
+            return False
+        scene_odds = self._scene.measure_end_odds(track, fit)
+        if odds >= CHANGE_ODDS:
+            return scene_odds is not None and scene_odds < POSSIBLE_ODDS
+        return scene_odds is None or scene_odds < SCENE_ODDS
 
     def _schedule(self, delay_s: float) -> None:
         self.delay_s = min(self.delay_s, delay_s)

@@ -75,6 +75,7 @@ class Source(Struct, frozen=True, kw_only=True):
     `first_s` through `last_s` is the interval of the cited readings. The source had been present
     for `prior_duration_s` before it. `velocity_m_s` is 0 unless it `is_moving` on a known course.
     `risen_s` is the onset of its last further rise that passed the test of a new source, or 0.
+    `may_be_fault` means that a fault of its counters fits the readings better than a source does.
     """
 
     incident: str
@@ -93,6 +94,7 @@ class Source(Struct, frozen=True, kw_only=True):
     velocity_m_s: tuple[float, float] = (0.0, 0.0)
     prior_duration_s: int = 0
     risen_s: int = 0
+    may_be_fault: bool = False
 
     @property
     def onset_s(self) -> int:

@@ -29,6 +29,5 @@ def test_the_seconds_between_periodic_shadows_are_no_pulses():
     assert_periodic_shadows_make_no_item(ONSET_S)
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="the calibration holds the mean shadow")
 def test_periodic_shadows_that_the_calibration_includes_are_no_pulses():
     assert_periodic_shadows_make_no_item(0)

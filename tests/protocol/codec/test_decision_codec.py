@@ -7,10 +7,12 @@ from hypothesis import given
 from hypothesis import strategies as st
 from msgspec.structs import replace
 
+from gammamesh.model.citations import attach_citations
 from gammamesh.model.decision import (
     Acceptance,
     BatchReference,
     Cause,
+    Citation,
     Decision,
     EndedIncident,
     Reason,
@@ -113,6 +115,21 @@ def test_decision_round_trip_is_exact_except_for_float_quantization(decision):
         assert (actual.is_moving, actual.onset_s) == (expected.is_moving, expected.onset_s)
         for name in ("incident", "merged_into", "first_s", "last_s", "saturated"):
             assert getattr(actual, name) == getattr(expected, name)
+
+
+@given(DECISIONS, st.data())
+def test_each_source_of_a_cited_alarm_keeps_its_fault_flag(decision, data):
+    sources = tuple(
+        replace(item, may_be_fault=data.draw(st.booleans()), risen_s=data.draw(st.integers(0, 1)))
+        for item in decision.sources
+    )
+    citations = [Citation(decision.sequence)] * len(sources)
+    decision = attach_citations(replace(decision, sources=sources), citations)
+    decoded = decode_decision(encode_decision(decision), decision.region)
+    assert [(s.may_be_fault, s.risen_s) for s in decoded.sources] == [
+        (s.may_be_fault, s.risen_s) for s in sources
+    ]
+    assert decoded.ended == decision.ended
 
 
 @given(DECISIONS)

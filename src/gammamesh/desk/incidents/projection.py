@@ -266,6 +266,7 @@ class IncidentProjection:
             strength_high_cps=source.strength_high_cps,
             peak_strength_cps=max(item.peak_strength_cps for item in histories),
             saturated=source.saturated,
+            may_be_fault=source.may_be_fault,
             strength_text=describe_strength(source, self._target_strength_cps),
             statistic=source.statistic,
             first_s=min(item.first_s for item in histories),

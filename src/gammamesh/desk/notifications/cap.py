@@ -6,7 +6,7 @@ from xml.etree import ElementTree
 
 from gammamesh.desk.types.notification import Notification
 from gammamesh.desk.types.schema import Incident
-from gammamesh.desk.types.wording import STRENGTH_CAVEAT
+from gammamesh.desk.types.wording import FAULT_CAVEAT, STRENGTH_CAVEAT
 from gammamesh.desk.types.xml_text import add_children, format_decimal, serialize_document
 from gammamesh.model.config.desk import DeskConfig
 
@@ -75,7 +75,8 @@ def _add_info(
         for record in incident.records
         if record.disposition is not None and record.id not in incident.void_records
     ]
-    causes = dict.fromkeys([incident.violation, *incident.changes])
+    caveats = [FAULT_CAVEAT] * incident.may_be_fault
+    causes = dict.fromkeys([*caveats, incident.violation, *incident.changes])
     remarks += [f"{cause}." for cause in causes if cause is not None]
     add_children(
         info,

@@ -188,6 +188,7 @@ class Incident(Struct, frozen=True, kw_only=True):
     strength_high_cps: float
     peak_strength_cps: float
     saturated: bool
+    may_be_fault: bool = False
     strength_text: str
     statistic: float
     first_s: int

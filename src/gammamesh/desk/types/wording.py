@@ -115,6 +115,9 @@ def describe_decision(reason: str, cause: str | None) -> str:
     return REASON_TEXTS[Reason(reason)]
 
 
+FAULT_CAVEAT = "A fault of adjacent counters fits the readings better than a source. Survey it"
+
+
 def format_strength(strength_cps: float) -> str:
     """Return two significant digits, without an exponent. A half rounds up, as in a browser."""
     rounded = Context(prec=2, rounding=ROUND_HALF_UP).create_decimal(str(strength_cps))

@@ -15,6 +15,7 @@ from gammamesh.engine.counters.runs import (
     MIN_VALLEY_COUNT,
     SIGMAS,
     compute_noise_nats,
+    find_valleys,
     mark_valleys,
 )
 from gammamesh.engine.counters.signatures import compute_ratio
@@ -27,6 +28,8 @@ MIN_NOISY_ROWS = 8
 """[tuned] A shorter masked segment is not noise."""
 SHARED_NOISY_RATIO = 3.0
 """[tuned] The dispersion of a noisy counter's neighbor that shares its fault."""
+MIN_GROUP_SIZE, GROUP_VALLEY_SIGMAS = 3, 4.0
+"""[tuned] The counters of a noisy group, and the depth of its dips. Chance gives less."""
 
 
 @compile_kernel
@@ -103,3 +106,39 @@ def share_noise(
                     mark_valleys(series, marks, level, dispersion, first, end, WITHHELD, weight)
                     codes[:, other] = marks
             first = end + 1
+
+
+@compile_kernel
+def mark_noisy_groups(
+    values: Counts, codes: Codes, levels: Floats, dispersion: float, positions: Floats
+) -> None:
+    """Mask adjacent counters that vary too much in MIN_NOISY_ROWS, if they dip at different times.
+
+    A source never lowers a count, and weather or a shadow lowers them in the same row. So the dips
+    of some counters also mask the others, whose few rows may show only rises.
+    """
+    dip_codes = np.where(codes == CORRUPT, codes, 0 * codes).astype(np.uint8)
+    for first in range(len(values) - MIN_NOISY_ROWS + 1):
+        end, is_varying = first + MIN_NOISY_ROWS, np.zeros(len(levels), np.bool_)
+        for slot in range(len(levels)):
+            ratio = _measure_noise(values[:, slot], dispersion, first, end)[0]
+            is_varying[slot] = ratio > SHARED_NOISY_RATIO
+        for slot in range(len(levels)):
+            if not is_varying[slot]:
+                continue
+            ring = find_neighbors(positions, levels, slot)[0][:RING_COUNT]
+            members = np.append(ring[is_varying[ring]], slot)
+            if len(members) < MIN_GROUP_SIZE:
+                continue
+            is_dip = np.zeros((len(members), len(values)), np.bool_)
+            for index, member in enumerate(members):
+                series, marks = values[:, member].copy(), dip_codes[:, member].copy()
+                rows, depths = find_valleys(series, marks, levels[member], dispersion, first, end)
+                for number, row in enumerate(rows):
+                    is_alone = (values[row][ring] >= levels[ring]).any()
+                    is_dip[index, row] = is_alone and depths[number] > GROUP_VALLEY_SIGMAS
+            row_count, member_count = (is_dip.sum(axis=0) > 0).sum(), (is_dip.sum(axis=1) > 0).sum()
+            for member in members[: len(members) * (min(row_count, member_count) > 1)]:
+                for row in range(first, end):
+                    if is_usable(values[row, member], codes[row, member]):
+                        codes[row, member] = WITHHELD

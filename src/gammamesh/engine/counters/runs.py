@@ -238,6 +238,33 @@ def share_stalls(values: Counts, codes: Codes) -> None:
 
 
 @compile_kernel
+def find_valleys(
+    values: Counts, codes: Codes, level: float, dispersion: float, first: int, end: int
+) -> tuple[list[int], list[float]]:
+    """Return the rows from `first` up to `end` that dip alone below the background.
+
+    The second list has the depth of each in standard deviations.
+    """
+    before_rate = _measure_side(values, codes, first - 1, -1)[1]
+    after_rate = _measure_side(values, codes, end, 1)[1]
+    rate = max(before_rate, after_rate)
+    rate = rate if min(before_rate, after_rate) < 0 else min(before_rate, after_rate)
+    rate = min(max(rate, level), (1 + RAIN_FRACTION) * level)
+    sd = math.sqrt(dispersion * rate)
+    floor = rate - VALLEY_SIGMAS * sd
+    rows, depths, before, value, previous = [0][:0], [0.0][:0], -1, -1, -1
+    for row in range(max(first - 1, 0), min(end + 1, len(values))):
+        if is_usable(values[row], codes[row]):
+            after = int(values[row])
+            is_lowest = 0 <= value < min(floor, before, after)
+            if is_lowest and compute_ratio(max(before, after), value) > VALLEY_SIGMAS**2:
+                rows.append(previous)
+                depths.append((rate - value) / sd)
+            before, value, previous = value, after, row
+    return rows, depths
+
+
+@compile_kernel
 def mark_valleys(
     values: Counts,
     codes: Codes,
@@ -248,26 +275,13 @@ def mark_valleys(
     code: int,
     deep_weight: int = 1,
 ) -> None:
-    """Mark the rows from `first` up to `end` if enough readings dip alone below the background.
+    """Mark the rows from `first` up to `end` if enough of them are `find_valleys`.
 
-    A dip of DEEP_VALLEY_SIGMAS counts `deep_weight` times.
+    A deep one counts `deep_weight` times.
     """
-    before_rate = _measure_side(values, codes, first - 1, -1)[1]
-    after_rate = _measure_side(values, codes, end, 1)[1]
-    rate = max(before_rate, after_rate)
-    rate = rate if min(before_rate, after_rate) < 0 else min(before_rate, after_rate)
-    rate = min(max(rate, level), (1 + RAIN_FRACTION) * level)
-    floor = rate - VALLEY_SIGMAS * math.sqrt(dispersion * rate)
-    deep_floor = rate - DEEP_VALLEY_SIGMAS * math.sqrt(dispersion * rate)
-    valley_count, before, value = 0, -1, -1
-    for row in range(max(first - 1, 0), min(end + 1, len(values))):
-        if is_usable(values[row], codes[row]):
-            after = int(values[row])
-            if 0 <= value < min(floor, before, after):
-                weight = deep_weight if value < deep_floor else 1
-                is_valley = compute_ratio(max(before, after), value) > VALLEY_SIGMAS**2
-                valley_count += weight * is_valley
-            before, value = value, after
+    valley_count = 0
+    for depth in find_valleys(values, codes, level, dispersion, first, end)[1]:
+        valley_count += deep_weight if depth > DEEP_VALLEY_SIGMAS else 1
     if valley_count >= max(MIN_VALLEY_COUNT, MIN_VALLEY_SHARE * (end - first)):
         for row in range(first, end):
             is_outlier = code == NOISY and codes[row] in (CORRUPT, CATCH_UP)

@@ -9,7 +9,11 @@ import numpy as np
 from gammamesh.engine.arrays import Counts, Floats, compile_kernel
 from gammamesh.engine.counters.codes import NOISY, USED, Codes
 from gammamesh.engine.counters.copies import mark_copies
-from gammamesh.engine.counters.recurrence import mark_further_outliers, share_noise
+from gammamesh.engine.counters.recurrence import (
+    mark_further_outliers,
+    mark_noisy_groups,
+    share_noise,
+)
 from gammamesh.engine.counters.rises import (
     mark_high_segments,
     mark_spikes,
@@ -131,6 +135,7 @@ def find_faults(
     if is_logged:
         share_stalls(values, codes)
         share_noise(values, codes, levels, max(dispersion, 1.0), positions)
+        mark_noisy_groups(values, codes, levels, max(dispersion, 1.0), positions)
     else:
         withhold_flat_onset(values, codes)
     return codes

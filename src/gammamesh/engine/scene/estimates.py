@@ -4,6 +4,7 @@ import math
 
 import numpy as np
 
+from gammamesh.engine.absence import MIN_AGE_S
 from gammamesh.engine.fit import (
     POSITION_FLOOR,
     RADIUS_FACTOR,
@@ -13,6 +14,7 @@ from gammamesh.engine.fit import (
     compute_radius_m,
 )
 from gammamesh.engine.geometry import build_grid
+from gammamesh.engine.hypotheses import IMPOSSIBLE, sum_logs
 from gammamesh.engine.scene.components import Component
 from gammamesh.engine.scene.fit import SceneFit
 from gammamesh.engine.scene.priors import Kind
@@ -119,6 +121,22 @@ def join_estimates(parts: list[JointEstimate]) -> JointEstimate:
         log_sd=float(np.average([e.log_sd for e in estimates], weights=strengths_cps)),
     )
     return JointEstimate(estimate, np.sum([part.signal for part in parts], axis=0))
+
+
+def measure_end_odds(fit: SceneFit, source: Component, last_s: int) -> float:
+    """Return the log posterior odds that the active `source` has left by `last_s`.
+
+    The rain field and the source itself are marginalized for each time. A source of age T ends at
+    the rate 1 / T.
+    """
+    edges_s, first_s = fit.window.axis.edges_s, source.changes[-1][1]
+    rates_cps = fit.posteriors[fit.scene.index(source)].linearization.rates_cps
+    rates_cps, terms = math.exp(source.log_levels[-1]) * rates_cps, [IMPOSSIBLE]
+    for index in np.flatnonzero((edges_s[:-1] > first_s) & (edges_s[:-1] <= last_s)).tolist():
+        (score,), (precision,) = fit.project_templates(rates_cps[None], index)
+        width_s, age_s = (edges_s[index + 1] - edges_s[index - 1]) / 2, edges_s[index] - first_s
+        terms.append(math.log(width_s / max(age_s, MIN_AGE_S)) - score - precision / 2)
+    return sum_logs(np.array(terms))
 
 
 def measure_presence(fit: SceneFit, source: Component, last_s: int) -> float:

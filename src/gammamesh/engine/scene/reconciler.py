@@ -10,6 +10,7 @@ import math
 import numpy as np
 from msgspec.structs import replace
 
+from gammamesh.engine.absence import MIN_ENDING_AGE_S
 from gammamesh.engine.alarm_test import DOUBLED_SHARE
 from gammamesh.engine.arrays import NEVER_S, Span
 from gammamesh.engine.changes import Change, ChangeKind
@@ -28,6 +29,7 @@ from gammamesh.engine.scene.estimates import (
     estimate_source,
     integrate_source,
     join_estimates,
+    measure_end_odds,
     measure_presence,
 )
 from gammamesh.engine.scene.fit import SceneFit
@@ -129,6 +131,17 @@ class Reconciler:
         state.scene.due_s = state.time_s + int(np.clip(interval_s, MIN_INTERVAL_S, MAX_INTERVAL_S))
         self._reviewed = self._list_stays()
         return is_changed
+
+    def measure_end_odds(self, track: Track, fit: Fit) -> float | None:
+        """Return the odds that the source of `track` has left, or None if the scene cannot tell."""
+        tracks, key = list_tracks(self._state), get_key(track)
+        if key not in tracks or self._count_spare_fits() <= 0:
+            return None
+        result = self._search_scene(tracks, fit)[1]
+        source = next((c for c in result.scene if c.key == key), None)
+        if source is None or not source.is_active_source:
+            return None if source is None else math.inf
+        return measure_end_odds(result, source, fit.end_s - MIN_ENDING_AGE_S)
 
     def refute_end(self, track: Track, span: Span, fit: Fit) -> bool:
         """Return whether the counts since `span` show the source of `track`, beside all others.
@@ -374,28 +387,25 @@ class Reconciler:
             return True
         if not is_trusted or sum(overlaps.values()) >= FRINGE_SHARE:
             return False
-        if causes and self._quarantine_rival(result, track):
+        rival = _find_faulty_counters(result, track)
+        if rival and causes and self._quarantine_rival(result, rival, track):
             return True
+        if rival:
+            track.refuted_s = self._state.time_s
         self._state.scene.declined_keys.append(get_key(track))
         return False
 
-    def _quarantine_rival(self, result: SceneFit, track: Track) -> bool:
-        """Replace the unlisted `track` by the counters whose step it is. Return whether any are."""
-        slot = int(track.signal.argmax())
-        for rival in result.scene if self._registry.get_incident(track).id is None else ():
-            level = rival.sign * math.exp(rival.log_levels[-1])
-            if (
-                rival.kind in (Kind.FAULT, Kind.GROUP)
-                and slot in rival.members
-                and 0 < level < DOUBLED_SHARE
-            ):
-                self._tracker.discard(track)
-                for member in rival.members:
-                    step_cps = level * result.window.detectors.levels_cps[member]
-                    self._quarantines.add(member, DetectorFault.HIGH, rival.changed_s, step_cps)
-                self._history.reopen(get_span(rival.changes[-1]))
-                return True
-        return False
+    def _quarantine_rival(self, result: SceneFit, rival: Component, track: Track) -> bool:
+        """Replace `track` by the faulty counters `rival`, if it is unlisted. Return whether so."""
+        level = math.exp(rival.log_levels[-1])
+        if self._registry.get_incident(track).id is not None or level >= DOUBLED_SHARE:
+            return False
+        self._tracker.discard(track)
+        for member in rival.members:
+            step_cps = level * result.window.detectors.levels_cps[member]
+            self._quarantines.add(member, DetectorFault.HIGH, rival.changed_s, step_cps)
+        self._history.reopen(get_span(rival.changes[-1]))
+        return True
 
     def _update_track(self, result: SceneFit, key: int, track: Track, fit: Fit) -> bool:
         """Offer `track` its estimate. Return whether the scene has found a change that it lacks."""
@@ -499,6 +509,16 @@ def _set_key(result: SceneFit, source: Component, track: Track) -> None:
 
 def _get_time_s(change: Change) -> int:
     return (change.end or change.start)[1]
+
+
+def _find_faulty_counters(result: SceneFit, track: Track) -> Component | None:
+    """Return the fault or group that lifts the counter at which `track` adds most."""
+    slot = int(track.signal.argmax())
+    for rival in result.scene:
+        is_high = rival.sign > 0 and rival.log_levels[-1] > ABSENT
+        if rival.kind in (Kind.FAULT, Kind.GROUP) and slot in rival.members and is_high:
+            return rival
+    return None
 
 
 def _may_be_source(result: SceneFit, rival: Component) -> bool:

@@ -9,8 +9,8 @@ trailing extension. A decision without them ends before it, so it keeps the byte
 The epoch, the ended incidents, the sources' motion and prior duration, and the acceptance's scope
 each follow a flag after that extension, and a message that ends earlier reads as having none. So do
 the citations, which replace the batches. One that an earlier decision encodes is only a reference.
-The sources' `risen_s`, the ended incidents' `unseen_s` and the earlier corrections come last, each
-after another flag.
+The sources' `risen_s`, the ended incidents' `unseen_s`, the earlier corrections and the sources'
+`may_be_fault` come last, each after another flag.
 """
 
 import re
@@ -216,7 +216,8 @@ def _write_extension(writer: BitWriter, decision: Decision) -> None:
             _write_citation(writer, citation, decision.sequence, source.last_s)
         _write_rise_times(writer, decision.sources)
     corrections = decision.earlier_corrections if decision.citations else ()
-    if has_unseen_times or corrections:
+    has_faults = decision.citations and any(source.may_be_fault for source in decision.sources)
+    if has_unseen_times or corrections or has_faults:
         if not (decision.citations and any(source.risen_s for source in decision.sources)):
             writer.write_bits(0, 1)  # The flag of the citations, or else that of the rises.
         writer.write_bits(has_unseen_times, 1)
@@ -226,6 +227,11 @@ def _write_extension(writer: BitWriter, decision: Decision) -> None:
         writer.write_bits(1, 1)
         write_integer(writer, decision.time_s - end_log_s)
         writer.write_unsigned(correction_s)
+    if has_faults:
+        writer.write_bits(0, 1)  # The end of the corrections.
+        writer.write_bits(1, 1)
+        for source in decision.sources:
+            writer.write_bits(source.may_be_fault, 1)
 
 
 def _read_extension(reader: BitReader, decision: Decision) -> Decision:
@@ -254,6 +260,9 @@ def _read_extension(reader: BitReader, decision: Decision) -> Decision:
         (decision.time_s - read_integer(reader), reader.read_unsigned())
         for _ in iter(reader.read_extension_flag, False)
     )
+    if reader.read_extension_flag():
+        sources = (replace(s, may_be_fault=bool(reader.read_bits(1))) for s in decision.sources)
+        decision = replace(decision, sources=tuple(sources))
     if not (corrections and decision.citations):
         return decision
     return attach_citations(replace(decision, earlier_corrections=corrections), decision.citations)

@@ -71,6 +71,8 @@ export function renderIncidentNotices(incident) {
   const texts = [
     ...incident.changes,
     incident.violation,
+    incident.may_be_fault &&
+      "A fault of adjacent counters fits the readings better than a source. Survey it",
     incident.state === "signal_lost" &&
       `Not seen since ${formatTime(convertSiteTime(incident.last_seen_s))}. This is the last known position`,
     incident.state === "signal_lost" &&
