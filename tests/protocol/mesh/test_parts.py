@@ -11,6 +11,7 @@ from gammamesh.protocol.codec import mesh_uplink as uplink
 from gammamesh.protocol.codec.mesh_control import MAX_REQUEST_COUNT, Nack, SlotAck
 from gammamesh.protocol.link.port import FrameBuilder
 from gammamesh.protocol.mesh import backfill
+from gammamesh.protocol.mesh.ack_schedule import AckSchedule
 from gammamesh.protocol.mesh.child import MAX_NACK_ATTEMPTS, ChildLink
 from gammamesh.protocol.mesh.clock import MAX_BEACON_DELAY_S, MAX_CLOCK_ERROR_S, BeaconClock
 from gammamesh.protocol.mesh.queues import SendHistory, SentBatch
@@ -111,6 +112,14 @@ def test_an_overdue_nack_does_not_cover_a_batch_that_is_still_under_way():
     for now in (1, 2):
         history.add_batch(SentBatch(now + 0.1, [now]))
     assert history.take_lost(Nack(0, 0, 0, is_overdue=True), 2.05) == [SentBatch(1.1, [1])]
+
+
+def test_a_status_without_a_nonce_does_not_cancel_the_answer_to_one():
+    schedule = AckSchedule()
+    assert schedule.take_slots({7}, 0, 1.0, 0.0) == {7: 0}
+    schedule.record_idle(7, 9)
+    schedule.record_idle(7)
+    assert schedule.take_slots({7}, 0, 0.0, 1.0) == {7: 9}
 
 
 @given(st.sets(st.integers(0, 300), min_size=1))

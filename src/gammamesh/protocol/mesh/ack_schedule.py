@@ -32,10 +32,10 @@ class AckSchedule:
 
     def record_idle(self, slot: int, nonce: int = 0) -> None:
         """Note that `slot` waits for an entry, which has to answer `nonce` unless that is 0."""
-        confirmed_at = self._confirmed_times.get(slot, -math.inf)
-        self._due_times[slot] = -math.inf if nonce else confirmed_at + MIN_IDLE_INTERVAL_S
         if nonce:
             self._nonces[slot] = nonce
+        due_at = self._confirmed_times.get(slot, -math.inf) + MIN_IDLE_INTERVAL_S
+        self._due_times[slot] = -math.inf if slot in self._nonces else due_at
 
     def record_recovery(self, slots: Iterable[int], now: float) -> None:
         """Confirm `slots` soon, which have changed their route or are delivering a backlog."""
