@@ -74,6 +74,20 @@ def test_nuclide_outside_the_library_is_not_called_harmless():
         assert not result.source_class.is_harmless
 
 
+def test_model_error_of_a_long_measurement_is_not_called_a_threat():
+    """The ground truth has no pair production, so its thorium differs from every template."""
+    for shield in "none", "cargo", "steel":
+        result = identify_spectrum(
+            *measure({("Th-232", shield): 2000}, 600, edges_kev=CHANNEL_EDGES_KEV)
+        )
+        assert not result.source_class.is_threat
+
+
+def test_weak_threat_with_its_own_line_is_found_beside_a_strong_patient():
+    result = identify_spectrum(*measure({PATIENT: 2000, ("Cs-137", "none"): 60}, 60))
+    assert result.source_class == "industrial"
+
+
 def test_background_alone_is_unknown():
     result = identify_spectrum(*measure({}))
     assert (result.source_class, result.reason, result.nuclides) == ("unknown", "no_excess", [])
@@ -92,10 +106,10 @@ def test_fit_test_refuses_a_shape_that_no_source_has():
 
 
 def test_harmless_needs_a_background_and_no_neutrons():
-    spectrum, background = measure({PATIENT: 3000})
+    spectrum, background = measure({PATIENT: 30_000}, 3)
     assert identify_spectrum(spectrum, background).source_class == "medical"
     assert identify_spectrum(spectrum, None).reason == "no_background"
-    background = dataclasses.replace(background, neutron_count=360)
+    background = dataclasses.replace(background, neutron_count=3600)
     for count, expected in (4, "identified"), (20, "neutrons"):
         spectrum = dataclasses.replace(spectrum, neutron_count=count)
         assert identify_spectrum(spectrum, background).reason == expected

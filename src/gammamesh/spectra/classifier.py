@@ -29,6 +29,7 @@ NEGLIGIBLE_SHARE, STRAY_SHARE = 0.01, 0.0003
 """Of all counts: a change of the background's level, and lines that the library leaves out."""
 PILE_UP_TIME_S, MAX_PILE_UP_SHARE, ASSUMED_LIVE_TIME_S = 4e-6, 0.05, 600.0
 NO_SOURCE_PRIOR, PAIR_PRIOR, HARMLESS_PAIR_PRIOR = 0.3, 0.15, 0.05
+WIDE_ERROR_SCALE = 2.5
 MIN_SIDE_PROBABILITY, MIN_CLASS_PROBABILITY = 0.9, 0.5
 """An answer needs the first for being harmless or not, and the second for its class."""
 MASKING_WEIGHT, EARLY_MASKING_WEIGHT, EARLY_SIGMAS = 5.0, 25.0, 30.0
@@ -44,6 +45,8 @@ MIN_HARMLESS_FIT, MIN_FIT = 1e-3, 1e-12
 MIN_HARMLESS_ENERGY_KEV, MIN_HIGH_ENERGY_SHARE = 100.0, 0.1
 MIN_HARMLESS_RANGE_KEV = 1300.0
 NEUTRON_P_VALUE = 1e-3
+MIN_HARMLESS_SHARE = 0.05
+"""A harmless source with less of the excess is not listed: it is a change of the background."""
 MAX_NUCLIDE_COUNT, MIN_NUCLIDE_PROBABILITY = 3, 0.05
 
 REASONS = {
@@ -66,6 +69,7 @@ class Posterior(NamedTuple):
     probabilities: FloatArray
     misfits: FloatArray
     signals: FloatArray
+    source_counts: list[list[float]]
 
 
 def identify_spectrum(
@@ -74,7 +78,7 @@ def identify_spectrum(
     """Takes a second or two for the first spectrum with given bins, and then about 50 ms."""
     templates = templates or _get_templates(tuple(_select_edges(spectrum, background)))
     observation = build_observation(spectrum, background, templates.edges_kev)
-    posterior = compute_posterior(observation, templates)
+    posterior = _compute_robust_posterior(observation, templates)
     classes = np.array([_classify_mixture(sources) for sources in posterior.sources])
     shares = {item: float(posterior.probabilities[classes == item].sum()) for item in SourceClass}
     source_class = max(shares, key=shares.__getitem__)
@@ -122,6 +126,25 @@ def identify_spectrum(
     )
 
 
+def _compute_robust_posterior(observation: Observation, templates: Templates) -> Posterior:
+    """A second source may only be absorbing the first one's model error, given enough counts.
+
+    A real one has lines of its own, which remain if the model is trusted less. So average the
+    posterior with that for wider errors: if the two differ, no class is certain.
+    """
+    posterior = compute_posterior(observation, templates)
+    if len(posterior.sources[int(np.argmax(posterior.probabilities))]) < 2:
+        return posterior
+    wide = compute_posterior(observation._replace(error_scale=WIDE_ERROR_SCALE), templates)
+    return Posterior(
+        posterior.sources + wide.sources,
+        np.concatenate([posterior.probabilities, wide.probabilities]) / 2,
+        np.concatenate([posterior.misfits, wide.misfits]),
+        np.concatenate([posterior.signals, wide.signals]),
+        posterior.source_counts + wide.source_counts,
+    )
+
+
 def compute_posterior(observation: Observation, templates: Templates) -> Posterior:
     screening, bin_count = Screening(templates, observation), len(observation.counts)
     no_components = np.zeros((1, 0, COMPONENT_COUNT, bin_count))
@@ -144,6 +167,7 @@ def compute_posterior(observation: Observation, templates: Templates) -> Posteri
         softmax(log_evidence + np.concatenate(log_priors) + np.log([*map(_get_prior, sources)])),
         np.concatenate([fit.misfit for fit in fits]),
         np.concatenate([fit.signal for fit in fits]),
+        [row for fit in fits for row in fit.source_counts.tolist()],
     )
 
 
@@ -227,9 +251,14 @@ def _get_masking_weight(sources: list[Source], weight: float) -> float:
 
 def _list_candidates(posterior: Posterior) -> list[Candidate]:
     shares: dict[tuple[str, SourceClass], float] = defaultdict(float)
-    for sources, probability in zip(posterior.sources, posterior.probabilities, strict=True):
-        for key in {(source.name, source.source_class) for source in sources}:
-            shares[key] += float(probability)
+    for index, sources in enumerate(posterior.sources):
+        counts = posterior.source_counts[index]
+        for key in {
+            (source.name, source.source_class)
+            for source, count in zip(sources, counts, strict=True)
+            if count >= MIN_HARMLESS_SHARE * sum(counts) or not source.source_class.is_harmless
+        }:
+            shares[key] += float(posterior.probabilities[index])
     ranking = sorted(shares.items(), key=lambda item: (-item[1], item[0]))[:MAX_NUCLIDE_COUNT]
     return [
         Candidate(*key, round(share, 3))

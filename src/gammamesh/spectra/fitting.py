@@ -37,6 +37,7 @@ class Observation(NamedTuple):
     """`background` is scaled to the time of `counts`, within the relative `scale_sigma`.
 
     `artifacts` has a row for pile-up, and one for weak lines that the library leaves out.
+    `error_scale` multiplies the model's errors.
     """
 
     counts: FloatArray
@@ -45,6 +46,7 @@ class Observation(NamedTuple):
     scale_sigma: float
     artifacts: FloatArray
     centers_kev: FloatArray
+    error_scale: float = 1.0
 
     def estimate_excess(self) -> float:
         excess = self.counts.sum() - self.background.sum()
@@ -58,7 +60,7 @@ class Observation(NamedTuple):
         return np.vstack(
             [
                 TILT_SIGMA * log_energies,
-                BUMP_SIGMA * bumps,
+                self.error_scale * BUMP_SIGMA * bumps,
                 HOUSING_SIGMA * (self.centers_kev / 40) ** -2.7,
             ]
         )
@@ -69,6 +71,7 @@ class Observation(NamedTuple):
         neighbors[..., :-1] += signal[..., 1:]
         errors = BIN_ERROR + THRESHOLD_ERROR * (self.centers_kev / 40) ** -3
         variance: FloatArray = (errors * signal) ** 2 + (NEIGHBOR_ERROR * neighbors) ** 2
+        variance *= self.error_scale**2
         variance += (ARTIFACT_ERROR * artifacts) ** 2
         variance += (BACKGROUND_ERROR * self.scale_sigma * self.background) ** 2
         return variance + self.background_variance
@@ -80,6 +83,7 @@ class Fits(NamedTuple):
     log_evidence: FloatArray
     misfit: FloatArray
     signal: FloatArray
+    source_counts: FloatArray
 
 
 def fit_hypotheses(
@@ -145,6 +149,7 @@ def fit_hypotheses(
         log_likelihood.sum(axis=1) - penalty / 2 - np.linalg.slogdet(hessian)[1] / 2,
         2 * deviance.sum(axis=1) + penalty,
         signal,
+        parts.reshape(hypothesis_count, source_count, COMPONENT_COUNT * bin_count).sum(axis=2),
     )
 
 

@@ -4,7 +4,7 @@ Lines are `keV:photons per 100 decays`, rounded from the UKAEA decay library of 
 within 2.5% merged. A weak line is listed if a shield can make it the strongest.
 """
 
-from typing import NamedTuple
+from typing import Literal, NamedTuple
 
 import numpy as np
 
@@ -101,6 +101,7 @@ LINES = {
 BETA_SPECTRA = {
     "U-238": (2270, 0.06),
     "K-40": (1310, 0.006),
+    "Ac-228": (2080, 0.02),
     "Sr-90": (2280, 0.02),
     "Tm-170": (970, 0.02),
     "Ce-144": (3000, 0.03),
@@ -115,7 +116,7 @@ UNLISTED_LINES_KEV = np.geomspace(90, 2900, 36)
 class Source(NamedTuple):
     """`activities` are relative. `weight` is its prior probability relative to its class's others.
 
-    `metal_g_cm2` is the thickness of a uranium or plutonium body that absorbs its own photons.
+    `metal_g_cm2` is the thickness of a body of heavy metal that absorbs its own photons.
     """
 
     name: str
@@ -123,6 +124,7 @@ class Source(NamedTuple):
     weight: float
     activities: dict[str, float]
     metal_g_cm2: int = 0
+    metal: Literal["uranium", "tungsten"] = "uranium"
 
     def compute_emission(self) -> FloatArray:
         parts = [activity * _compute_emission(name) for name, activity in self.activities.items()]
@@ -165,7 +167,10 @@ SOURCES = [
     *_list_nuclides(SourceClass.MEDICAL, 0.3, "Mo-99 Xe-133 Sm-153 Ra-223"),
     Source("K-40", SourceClass.NORM, 10, {"K-40": 1}),
     Source("Ra-226", SourceClass.NORM, 6, RADIUM),
-    Source("Th-232", SourceClass.NORM, 8, THORIUM),
+    Source("Th-232", SourceClass.NORM, 4, THORIUM),
+    Source("Th-232", SourceClass.NORM, 2, THORIUM, 2),
+    Source("Th-232", SourceClass.NORM, 2, THORIUM, 16),
+    Source("Th-232", SourceClass.NORM, 1, THORIUM, 4, "tungsten"),  # Welding rods.
     Source("radon progeny", SourceClass.NORM, 4, {"radon progeny": 1}),
     Source("rock or ceramics", SourceClass.NORM, 3, {"K-40": 12, **RADIUM, **THORIUM}),
     *_list_nuclides(SourceClass.INDUSTRIAL, 10, "Cs-137 Co-60 Ir-192 Am-241 Ba-133"),
@@ -175,7 +180,7 @@ SOURCES = [
         0.3,
         "Cs-134 Co-58 Co-56 Eu-154 Eu-155 Na-24 Mn-54 Zn-65 Y-88 Cd-109 Ce-139 Ce-144 Sb-124 "
         "Sb-125 Sc-46 Fe-59 Au-198 Yb-169 Tm-170 Gd-153 Hg-203 Sn-113 Bi-207 Ag-110m Ho-166m "
-        "Ru-103 Ru-106 Zr-95 La-140 Br-82 Ta-182 Lu-176 Cf-249 Th-228",
+        "Ru-103 Ru-106 Zr-95 La-140 Br-82 Ta-182 Lu-176 Cf-249",
     ),
     *(Source("X-ray generator", SourceClass.INDUSTRIAL, 0.4, {name: 1}) for name in X_RAY_TUBES),
     Source("neutron source", SourceClass.INDUSTRIAL, 0.5, {"fission": 1, "neutron capture": 0.1}),
@@ -190,11 +195,14 @@ SOURCES = [
     Source("U-238", SourceClass.SPECIAL, 2, _mix_uranium(0.005), 1),
     Source("Pu-239", SourceClass.SPECIAL, 4, {"Pu-239": 1}, 1),
     Source("Pu-239", SourceClass.SPECIAL, 4, WEAPONS_PLUTONIUM, 1),
-    Source("Pu-239", SourceClass.SPECIAL, 8, WEAPONS_PLUTONIUM, 32),
+    Source("Pu-239", SourceClass.SPECIAL, 5, WEAPONS_PLUTONIUM, 32),
+    Source("Pu-239", SourceClass.SPECIAL, 3, WEAPONS_PLUTONIUM | {"fission": 3e-7}, 32),
     Source("Pu-239", SourceClass.SPECIAL, 4, REACTOR_PLUTONIUM, 32),
     Source("Pu-238", SourceClass.SPECIAL, 1, {"Pu-238": 1, "fission": 1e-7}, 1),
     Source("Np-237", SourceClass.SPECIAL, 3, {"Np-237": 1}, 1),
     Source("U-233", SourceClass.SPECIAL, 1, {"U-233": 1, "Th-228": 0.005}, 32),
+    # It is most of natural thorium's spectrum, and also a sign of U-232.
+    Source("Th-228", SourceClass.UNKNOWN, 3, {"Th-228": 1}),
     *(
         Source("an unlisted nuclide", SourceClass.UNKNOWN, 1, {f"line {energy_kev:.0f}": 1})
         for energy_kev in UNLISTED_LINES_KEV

@@ -15,7 +15,10 @@ ESCAPE_PATH_RATIO = 0.5
 """The mean path from an interaction to the surface, over the crystal's side."""
 X_RAY_KEV, X_RAY_ATTENUATION_CM2_G, X_RAY_YIELD = 30.0, 8.5, 0.7
 TAIL_SHARE = 0.03
-"""Of a peak: pulses that lose a random part of their electrons or light."""
+"""Of a peak: pulses that lose a random part of their light."""
+ELECTRON_ESCAPE_CM_PER_KEV = 1.6e-4
+"""An electron that starts within about its range of the surface can leave the crystal."""
+SCATTERED_LOSSES_KEV = (195.0, 310.0, 440.0)
 CESIUM_LINE_KEV = 662.0
 RESOLUTION_EXPONENT = 0.6
 WING_SHARE, WING_WIDTH = 0.06, 1.6
@@ -51,18 +54,25 @@ def compute_deposits(side_cm: float) -> Deposits:
     continuum += physics.spread_on_grid(
         energies - twice_scattered_kev, scattering * (captured - absorbed)
     )
-    continuum += physics.spread_on_grid(
-        energies - np.array([ELECTRON_KEV, 2 * ELECTRON_KEV]),
-        np.outer(pair, [2 * retained * (1 - retained), (1 - retained) ** 2]),
-    )
+    # Each photon of an annihilation is absorbed, escapes, or escapes after one scattering.
+    index = np.searchsorted(ENERGIES_KEV, ELECTRON_KEV)
+    missed = 1 - capture[index]
+    losses_kev = np.array([0, ELECTRON_KEV, *SCATTERED_LOSSES_KEV])
+    shares = np.array([retained, missed, *[(1 - retained - missed) / 3] * 3])
+    pair_shares = np.outer(shares, shares).ravel()[1:]
+    pair_losses_kev = np.add.outer(losses_kev, losses_kev).ravel()[1:]
+    continuum += physics.spread_on_grid(energies - pair_losses_kev, np.outer(pair, pair_shares))
     # A photon that is absorbed near the surface can lose the crystal's own X-ray.
     depth_ratio = X_RAY_ATTENUATION_CM2_G / attenuation
     escape = absorption * X_RAY_YIELD / 2 * (1 - depth_ratio * np.log1p(1 / depth_ratio))
     escape *= CESIUM_IODIDE.k_edge_kev < ENERGIES_KEV
     continuum += physics.spread_on_grid(energies - X_RAY_KEV, escape[:, None])
     tail = np.tril(ENERGIES_KEV * physics.LOG_STEP / energies, -1)
-    continuum += TAIL_SHARE * full[:, None] * tail
-    return Deposits(np.diag(interaction * (full - escape)), interaction[:, None] * continuum)
+    loss = np.minimum(ELECTRON_ESCAPE_CM_PER_KEV * ENERGIES_KEV / side_cm, 0.5)
+    continuum = continuum * (1 - loss) + (continuum * loss) @ tail
+    continuum += ((TAIL_SHARE + loss) * full)[:, None] * tail
+    peak = interaction * (full - escape) * (1 - loss)
+    return Deposits(np.diag(peak), interaction[:, None] * continuum)
 
 
 def compute_binning(

@@ -85,15 +85,15 @@ def compute_surroundings() -> tuple[FloatArray, FloatArray]:
 
 
 @cache
-def _list_metal_layers() -> list[physics.Layer]:
-    return list(compute_layers(physics.URANIUM, 1, 6))
+def _list_metal_layers(metal: str) -> list[physics.Layer]:
+    return list(compute_layers(physics.TUNGSTEN if metal == "tungsten" else physics.URANIUM, 1, 6))
 
 
 def compute_escaping_flux(source: Source) -> FloatArray:
     flux = source.compute_emission()
     if not source.metal_g_cm2:
         return flux
-    layer = _list_metal_layers()[source.metal_g_cm2.bit_length() - 1]
+    layer = _list_metal_layers(source.metal)[source.metal_g_cm2.bit_length() - 1]
     return flux * layer.bulk_direct + flux @ layer.bulk_scattered
 
 
