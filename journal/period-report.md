@@ -29,3 +29,7 @@ The cause is optional even in the console. A required field would stand between 
 With 15,000 incidents and 500 regions, each request takes 1.1 to 1.5 s. The command first also fetched the JSON, only to pin the period's end: 6.7 to 8.4 s in all.
 The benchmark found a worse cost elsewhere. That desk took 53 s to start, because each incident outside its reporting region scanned all regions with one NumPy call each. One vectorized call leaves 14 s.
 Half of the benchmark's sources are outside their region, which is more than at a real site. The rest is about 1 ms for each stored incident, so a year of a port would take minutes: closed incidents should be built on demand.
+
+The same look at a long history found that each Threat, corrected disposition or registration rebuilt every visit that a known source had ever explained, on the event loop: 1.9 s for 2,000 visits,
+just when a threat is being handled. Now only the visits that outlast the record, or one that it refers to, are rebuilt, by date or by the region's log. With the dates alone, 3 of 20 random histories of late and misdated records
+kept a visit quiet that a restart sounded; with both, none of 600 did.

@@ -1,5 +1,8 @@
 """A known source quiets only what lies between its records, and yields to a stricter record."""
 
+import random
+from unittest import mock
+
 import pytest
 from msgspec.structs import replace
 
@@ -138,3 +141,53 @@ def test_a_reserved_key_does_not_hide_the_other_desks_record(isolated_pair):
         desk.http.post(PATH, json=body, headers={"Idempotency-Key": "registration-0001"})
     isolated_pair.exchange_records()
     assert [len(desk.get_json(PATH)) for desk in isolated_pair.desks] == [2, 2]
+
+
+def test_a_threat_rebuilds_no_visit_that_ended_before_it(virtual_desk):
+    desk = virtual_desk
+    desk.append_record("known_source", limits=replace(RECURRING, expires_at=1e9))
+    for index in range(20):
+        desk.report(f"visit-{index}", after_s=200)
+        desk.drop_all()
+    desk.report("threat", after_s=10_000, y_m=600.0)
+    with mock.patch.object(
+        desk.projection, "_build_entry", wraps=desk.projection._build_entry
+    ) as spy:
+        desk.respond("threat", "threat")
+        desk.respond("threat", "resolved")
+    assert {call.args[0][0] for call in spy.call_args_list} == {"threat"}
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_late_and_misdated_records_leave_the_visits_as_a_restart_finds_them(virtual_desk, seed):
+    desk, generator = virtual_desk, random.Random(seed)
+    known = desk.append_record("known_source", limits=replace(RECURRING, expires_at=1e9))
+    delayed, threats = [], []
+    for index in range(12):
+        desk.report(f"visit-{index}", after_s=generator.choice([100, 5000]))
+        desk.drop_all()
+        kind, subject, fields = "disposition", f"visit-{index}", {"disposition": "threat"}
+        if (choice := generator.random()) < 0.1:
+            overruled_by = threats[-1].id if threats else None
+            kind, subject, fields = "revocation", known.id, {"overruled_by": overruled_by}
+        elif choice < 0.3:
+            limits = replace(known.limits, max_strength_cps=generator.choice([1.0, 50.0]))
+            kind, subject, fields = "known_source", known.id, {"limits": limits, "covers": ()}
+        elif choice < 0.6 and threats:
+            subject = threats[-1].subject
+            fields = {"disposition": "resolved", "supersedes": (threats[-1].id,)}
+        if kind == "disposition":
+            fields["seen"] = desk.projection.entries[subject].revision
+        record = desk.log.build_record(
+            kind, subject, "A", None, sequences=dict(desk.sequences), **fields
+        )
+        record = replace(record, created_at=record.created_at + generator.choice([-9000, 0, 9000]))
+        threats += [record] * (record.disposition == "threat")
+        delayed += [record] * (generator.random() < 0.5)
+        if delayed and generator.random() < 0.3:
+            run_coroutine(desk.log.merge([delayed.pop(generator.randrange(len(delayed)))]))
+            explained = {
+                k for k, item in desk.projection.entries.items() if item.evidence.match.limits
+            }
+            entries = desk.build_restarted().projection.entries
+            assert [key for key in explained if not entries[key].evidence.match.limits] == []

@@ -2,7 +2,7 @@
 
 import itertools
 import math
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from typing import Any, NamedTuple
 
 from msgspec import structs
@@ -94,8 +94,13 @@ class IncidentProjection:
     def invalidate(self, subjects: Iterable[str]) -> None:
         self._stale_ids.update(subject for subject in subjects if subject in self.index)
 
-    def invalidate_explained(self) -> None:
-        self.invalidate(key for key, entry in self.entries.items() if entry.evidence.match.limits)
+    def invalidate_explained(self, is_affected: Callable[[RegionIncidentHistory], bool]) -> None:
+        """Invalidate each incident that a known source explains, if a history `is_affected`."""
+        self.invalidate(
+            key
+            for key, entry in self.entries.items()
+            if entry.evidence.match.limits and any(map(is_affected, entry.evidence.histories))
+        )
 
     def mark_escalated(self, incident_id: str) -> None:
         """The mark lasts until the incident no longer needs attention."""

@@ -18,6 +18,7 @@ from gammamesh.desk.incidents.corrections import (
 from gammamesh.desk.incidents.known_sources import KnownSourceRegistry
 from gammamesh.desk.incidents.operator_log import OperatorLog
 from gammamesh.desk.incidents.projection import IncidentProjection
+from gammamesh.desk.incidents.registration import precedes_record
 from gammamesh.desk.incidents.replication import ReplicationReader, ReplicationStatus
 from gammamesh.desk.incidents.reused_keys import spread_references
 from gammamesh.desk.incidents.upgrade import record_upgrade
@@ -125,13 +126,32 @@ class IncidentSupervisor:
                 self._projection.index.list_nearby_in_time(first_s, float("inf"))
             )
             self._projection.invalidate(self._projection.open_incidents)
-            self._projection.invalidate_explained()
+            self._invalidate_later_visits(records)
             ids = {item.subject or item.id for item in records}
             self._projection.invalidate(self.known_sources.list_incident_ids(ids))
         if not kinds.isdisjoint(("acceptance", "revocation")):
             self._index_acceptances()
         self._refresh_projection()
         self.changed.notify()
+
+    def _invalidate_later_visits(self, records: list[Record]) -> None:
+        """Spare the visits that had ended, by date and by log, before all that `records` concern.
+
+        Rebuilding one takes a millisecond, and a port has hundreds a day.
+        """
+        related_ids = (key for item in records for key in (*item.supersedes, item.overruled_by))
+        related = filter(None, (self._log.by_id.get(key or "") for key in related_ids))
+        concerned = [*records, *related]
+        first_s = self._clock.convert_unix_time(min(item.created_at for item in concerned))
+        if any(item.kind == "upgrade" for item in records):
+            first_s = -math.inf
+        ordered = [item for item in concerned if item.sequences]
+        self._projection.invalidate_explained(
+            lambda history: (
+                history.end_s >= first_s
+                or any(precedes_record(history, item) is False for item in ordered)
+            )
+        )
 
     def _add_lost_histories(self, records: Iterable[Record]) -> None:
         """Index those that this desk lacks. Only a copy that is still active is replaced."""
