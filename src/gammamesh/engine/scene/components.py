@@ -240,7 +240,7 @@ class Component(Struct, frozen=True, eq=False, kw_only=True, omit_defaults=True)
         rates_cps = posterior.linearization.rates_cps
         information = posterior.information @ rates_cps**2
         scores = ramps @ (posterior.scores @ rates_cps)
-        precisions = (ramps @ information * ramps).sum(axis=1)
+        precisions = posterior.window.axis.compute_precisions(information)
         changes, nats = list(self.changes), 0.0
         for index, jump in enumerate(np.diff(np.exp(self.log_levels)).tolist()):
             present = posterior.window.axis.find_timing(changes[index])
@@ -274,7 +274,8 @@ class Component(Struct, frozen=True, eq=False, kw_only=True, omit_defaults=True)
         others = [*window.frozen, *scene] if is_arrival else []
         anchors = [other for other in others if other.kind is Kind.SOURCE]
         if self.kind is Kind.SOURCE:
-            anchors = [c for c in anchors if c.log_levels.max() > self.log_levels.max()]
+            own = max(self.log_levels.tolist())
+            anchors = [c for c in anchors if max(c.log_levels.tolist()) > own]
         else:
             anchors += itertools.takewhile(lambda other: other is not self, others)
         anchors_s = [start_s for other in anchors for start_s, _ in other.changes]

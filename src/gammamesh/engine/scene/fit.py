@@ -39,7 +39,6 @@ class SceneFit:
     ) -> None:
         offer_pause()
         window.work.fit_count += 1
-        window.work.component_count += len(scene)
         self.window, self.scene = window, list(scene)
         parts = [component.linearize(window) for component in scene]
         profiles = np.vstack([window.profiles, *(part.profiles for part in parts)])

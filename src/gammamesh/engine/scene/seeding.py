@@ -57,8 +57,8 @@ def seed_components(
 ) -> list[Component]:
     """Return the stored components, with one for each of `tracks`, and with no other keys."""
     first_s = int(state.edges_s[0])
-    folded = filter(None, (_fold_component(c, first_s) for c in state.scene.components))
-    scene = [c if not c.key or c.key in tracks else _release_key(state, c) for c in folded]
+    folded = (_fold_component(c, first_s, state.time_s) for c in state.scene.components)
+    scene = [c if not c.key or c.key in tracks else _release_key(state, c) for c in folded if c]
     for key in sorted(tracks.keys() - {component.key for component in scene}):
         track = tracks[key]
         estimate, start = track.estimate, state.changes[track.change_id].start
@@ -108,12 +108,18 @@ def _release_key(state: EngineState, component: Component) -> Component:
     )
 
 
-def _fold_component(component: Component, first_s: int) -> Component | None:
-    """Return `component` without its changes before `first_s`, which the background now holds."""
+def _fold_component(component: Component, first_s: int, last_s: int) -> Component | None:
+    """Return `component` with only its changes from `first_s` to `last_s`.
+
+    The background holds the earlier ones. A compact state goes back to before the later ones.
+    """
     count = sum(start_s < first_s for start_s, _ in component.changes)
-    if count == 0:
+    end = sum(start_s <= last_s for start_s, _ in component.changes)
+    if count == 0 and end == len(component.changes):
         return component
-    if count == len(component.changes) or component.log_levels[count] == ABSENT:
+    if count >= end or (count and component.log_levels[count] == ABSENT):
         return None
-    changes, log_levels = component.changes[count:], component.log_levels[count:]
-    return replace(component, changes=changes, log_levels=log_levels, key=0)
+    changes, log_levels = component.changes[count:end], component.log_levels[count : end + 1]
+    return replace(
+        component, changes=changes, log_levels=log_levels, key=0 if count else component.key
+    )

@@ -40,6 +40,7 @@ class TimeAxis:
         self._widths_s = np.diff(edges_s)
         self._known_s = np.array([s for s in known_s if edges_s[1] < s < self.end_s], np.int64)
         self._profiles: dict[tuple[Span, ...], Floats] = {}
+        self._indexes: dict[Span, int] = {}
 
     def build_ramps(self, spans_s: Indexes) -> Floats:
         """Return the steps [spans, bins] of the bin means of a unit ramp over each of `spans_s`."""
@@ -59,13 +60,40 @@ class TimeAxis:
 
     def find_timing(self, span: Span) -> int:
         """Return the index of the one of `timings` that is nearest to `span`."""
-        return int(np.abs(self.timings.spans_s - span).sum(axis=1).argmin())
+        if span not in self._indexes:
+            self._indexes[span] = int(np.abs(self.timings.spans_s - span).sum(axis=1).argmin())
+        return self._indexes[span]
+
+    def compute_precisions(self, information: Floats) -> Floats:
+        """Return a'Ia for the steps a of each of `timings`, with I the `information` [bins, bins].
+
+        A ramp is the difference of two that last to the end, so their products give all others.
+        """
+        times_s, starts, ends = self._ramp_indexes
+        steps, step_count = self.timings.steps, self.timings.step_count
+        gram = self._hinges @ information @ self._hinges.T
+        ramps = gram[starts, starts] - 2 * gram[starts, ends] + gram[ends, ends]
+        sudden = (steps[:step_count] @ information * steps[:step_count]).sum(axis=1)
+        return np.append(sudden, ramps / (times_s[ends] - times_s[starts]) ** 2)
+
+    @cached_property
+    def _ramp_indexes(self) -> tuple[Indexes, Indexes, Indexes]:
+        """The possible times of a change, and the indexes in them of each ramp's start and end."""
+        times_s = np.union1d(self.edges_s[1:], self._known_s)
+        starts, ends = np.nonzero(times_s - times_s[:, None] >= MIN_RAMP_S)
+        return times_s, starts, ends
+
+    @cached_property
+    def _hinges(self) -> Floats:
+        """The steps [times, bins] of a rate that grows by 1 each second, from each time on."""
+        ages_s = (self.edges_s - self._ramp_indexes[0][:, None]).clip(0)
+        hinges: Floats = np.diff(np.diff(ages_s**2 / 2) / self._widths_s, prepend=0.0)
+        return hinges
 
     @cached_property
     def timings(self) -> Timings:
-        times_s = np.union1d(self.edges_s[1:], self._known_s)
+        times_s, starts, ends = self._ramp_indexes
         widths_s = np.gradient(times_s) if len(times_s) > 1 else np.ones(1)
-        starts, ends = np.nonzero(times_s - times_s[:, None] >= MIN_RAMP_S)
         steps = np.arange(len(times_s) - 1)
         ramp_masses = widths_s[starts] * widths_s[ends] / (times_s[ends] - times_s[starts])
         masses = np.append(widths_s[steps], ramp_masses / RAMP_LOG_RANGE)

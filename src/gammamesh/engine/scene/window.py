@@ -63,10 +63,9 @@ class Readings(NamedTuple):
 
 @dataclass
 class Work:
-    """The fits of a window and of its copies. `component_count` is summed over them."""
+    """The fits of a window and of its copies."""
 
     fit_count: int = 0
-    component_count: int = 0
 
 
 class Window:

@@ -10,6 +10,7 @@ from gammamesh.engine.scene.components import Component, build_source
 from gammamesh.engine.scene.fit import SceneFit, fit_scene
 from gammamesh.engine.scene.kernels import absorb_steps, compute_step_information
 from gammamesh.engine.scene.priors import ABSENT, Kind
+from gammamesh.engine.scene.time_axis import TimeAxis
 from tests.engine.internals.scene.windows import build_window
 from tests.engine.synthetic import START_S, SyntheticSite
 
@@ -78,3 +79,11 @@ def test_a_source_that_is_not_there_lowers_the_objective():
     scene = [build_source((150, 200), 3.5, ONSET_S, 0.09)]
     window = build_window(SyntheticSite(300))
     assert fit_scene(window, scene, 10).nats < SceneFit(window, []).nats - 15
+
+
+def test_the_precisions_of_all_timings_equal_their_quadratic_forms():
+    axis = TimeAxis(np.array([-64, 0, 5000, 9000, 9500, 9600, 9608, 9610, 9611]), [9203])
+    factor = np.random.default_rng(0).normal(size=(axis.bin_count, axis.bin_count))
+    information, steps = factor @ factor.T, axis.timings.steps
+    expected = (steps @ information * steps).sum(axis=1)
+    assert axis.compute_precisions(information) == pytest.approx(expected, rel=1e-6)

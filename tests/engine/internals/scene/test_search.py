@@ -11,6 +11,7 @@ from gammamesh.engine.scene.estimates import estimate_source
 from gammamesh.engine.scene.fit import fit_scene
 from gammamesh.engine.scene.priors import Kind
 from gammamesh.engine.scene.proposals import Proposer
+from gammamesh.engine.scene.seeding import seed_components
 from gammamesh.engine.state_codec import decode_state
 from tests.engine.builders.companions import DISTANT, compute_excess, create_site
 from tests.engine.internals.scene.windows import build_window
@@ -77,3 +78,14 @@ def test_a_checkpoint_holds_the_components():
         assert (after.key, after.changes, after.due_s) == (before.key, before.changes, before.due_s)
         assert after.shape == pytest.approx(before.shape, abs=1e-4)
         assert after.log_levels == pytest.approx(before.log_levels)
+
+
+def test_a_compact_state_forgets_the_changes_after_its_time():
+    site = SyntheticSite(120)
+    site.add_source((80, 80), 40.0, ONSET_S)
+    site.add_source((300, 90), 40.0, site.end_s - 10)
+    monitor = site.replay()[0]
+    state = decode_state(monitor.export_compact_state())
+    assert max(component.changed_s for component in state.scene.components) > state.time_s
+    scene = seed_components(state, {}, 39.0, 0.09)
+    assert [component.changed_s for component in scene] == [ONSET_S]
