@@ -42,7 +42,13 @@ from gammamesh.engine.scene.search import (
     SUSPECT_NATS,
     Search,
 )
-from gammamesh.engine.scene.seeding import get_key, get_span, list_tracks, seed_components
+from gammamesh.engine.scene.seeding import (
+    get_key,
+    get_span,
+    list_tracks,
+    restore_keys,
+    seed_components,
+)
 from gammamesh.engine.scene.state import SceneState
 from gammamesh.engine.scene.suspects import update_items
 from gammamesh.engine.smoother import REFERENCE
@@ -295,6 +301,7 @@ class Reconciler:
         result = search.improve_scene(scene, ITERATION_COUNT if is_seeded else 1)
         if result.nats == ABSENT:
             result.scene, search.is_complete = [], False
+        result.scene = restore_keys(result.scene, tracks, self._spacing_m)
         stored.components, stored.rejections = result.scene, search.rejections
         self.fit_count += window.work.fit_count
         stored.busy_s = max(stored.busy_s, fit.end_s) + window.work.fit_count / FITS_PER_S

@@ -84,6 +84,24 @@ def seed_components(
     return scene
 
 
+def restore_keys(
+    scene: list[Component], tracks: dict[int, Track], spacing_m: float
+) -> list[Component]:
+    """Return `scene` with each key on the source at its track, if a fit has moved it to another."""
+    scene = list(scene)
+    for index, source in enumerate(scene):
+        if not (source.key and source.is_active_source) or source.anchor:
+            continue
+        point = tracks[source.key].estimate.point
+        free = [c for c in scene if c.is_active_source and c.has_arrived and not c.key]
+        own = min(free, key=lambda c: math.dist(c.point, point), default=source)
+        is_moved = math.dist(source.point, point) > spacing_m
+        if is_moved and math.dist(own.point, point) < SAME_SOURCE_REACH * spacing_m:
+            scene[index] = replace(source, key=0, due_s=0)
+            scene[scene.index(own)] = replace(own, key=source.key)
+    return scene
+
+
 def _build_anchor(report: Source) -> Anchor:
     """The reporting region may have seen only one side of the source, so its errors are doubled."""
     estimate = convert_to_estimate(report, 0.0)
