@@ -78,7 +78,7 @@ At first it gained nothing, had wrong incidents in 4 of 96 trials (0.4.0: none),
 
 | Symptom | Cause | Now |
 |---|---|---|
-| A source that wraps every counter moved | Wrapped counts jump at random, which fits any path | No departure is tested among them |
+| A source that wraps every counter moved | Wrapped counts jump at random, which fits any path | No departure is tested while most counters have a wrong dispersion. A limit of one such counter also stopped strong sources that do move. |
 | A walker at the site's edge left a chain of ghosts | The path began on the wrong side of a detector, and no Gauss-Newton step crosses one. The residual became a standing source. | A path is also fitted from halfway to such a trial, without it |
 | Cargo that had parked took the threat beside it, and got a new id | The threat's older rise widened the arrival of the nearest standing track | A rise from before a source parked is not that source's |
 | A threat took the id of a walker who had paused | Her track was fading, and a fading track could be continued by any new one | Not by one that was seen at the same time |

@@ -13,6 +13,7 @@ from gammamesh.engine.absence import CHANGE_ODDS
 from gammamesh.engine.arrays import Point, Span
 from gammamesh.engine.association import GRACE_S
 from gammamesh.engine.classifier import PEAK_REACH
+from gammamesh.engine.counters.overload import find_misreading_counters
 from gammamesh.engine.course import Course
 from gammamesh.engine.evidence import NORMAL_95
 from gammamesh.engine.fit import Estimate
@@ -24,7 +25,6 @@ from gammamesh.engine.parameters import PARAMETERS
 from gammamesh.engine.paths import CELL_SPACINGS
 from gammamesh.engine.quarantine import Quarantines
 from gammamesh.engine.readings import PAGE_S
-from gammamesh.engine.scene.overloads import count_misreading_counters
 from gammamesh.engine.scene.path import Path
 from gammamesh.engine.scene.path_departure import REST_SPACINGS
 from gammamesh.engine.scene.priors import Priors
@@ -104,10 +104,10 @@ class MoverTracker:
         if self._score_displacement(track, fit, change.start[1]) < DISPLACEMENT_SQUARES:
             return False
         self._departure_tests[track] = end_s + interval_s, min(interval_s + STEP_S, PAGE_S)
-        is_plateau = track.estimate.saturated and not track.estimate.mode
-        if is_plateau or count_misreading_counters(self._history, change.start[1], has_core=False):
-            return False  # wrapped counts jump at random, which fits any path
         first_s = max(change.start[1], end_s - MAX_PATH_S)
+        counts = self._history.store.read(first_s + 1, end_s - 1, end_s)
+        if find_misreading_counters(counts).mean() > 1 / 2:
+            return False  # wrapped counts jump at random, which fits any path
         course, span = self._motion.propose_drift(track, fit, first_s), (first_s, first_s + 1)
         if (path := self._paths.find_departure(track, course, span, fit)) is not None:
             self.move(track, span, path.build_course(end_s, path.first_s), fit, path)
