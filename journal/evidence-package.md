@@ -35,3 +35,6 @@ The radio bounds the package. A source that stands for a day cites all its secon
 
 The wrong guess was the rate: one audit had moved 2,249 readings in 7 s, so the first budget was 15,000.
 A package that a region has not completed is still written, and says so in three places, since the records and photos are evidence too.
+
+A live comparison with the other desk's readings found what the tests had missed: the mirror returns its four newest decisions before the stored ones, and the package paired them with its request by position.
+From the fifth decision on, it listed other decisions than it had fetched. The tests' incident had four.

@@ -166,6 +166,20 @@ def test_a_long_incident_adds_the_newest_decisions_that_fit():
     assert [item.sequence for item in selected] == [9]
 
 
+def test_a_long_incident_has_the_readings_of_the_decisions_that_it_lists(
+    desk, tmp_path, monkeypatch
+):
+    """The desk reads its newest decisions from memory, and returns those before the stored ones."""
+    monkeypatch.setattr("gammamesh.desk.documents.cited_readings.MAX_READING_COUNT", 250)
+    serve_readings(desk)
+    alarms = [build_alarm(index + 1, 3000 + 50 * index) for index in range(12)]
+    desk.publish(*alarms)
+    archive = fetch_package(desk)
+    assert [item["sequence"] for item in json.loads(archive.read("decisions.json"))] == [1, 11, 12]
+    seconds = {item[1] for item in list_counts(next(read_measurements(archive, tmp_path)))}
+    assert seconds == {key[1] for index in (0, 10, 11) for key in list_cited_keys(alarms[index])}
+
+
 def test_a_slow_radio_costs_first_the_optional_readings(desk):
     serve_readings(desk, silent_second=3600)
     desk.publish(*ALARMS)

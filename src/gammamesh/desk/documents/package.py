@@ -54,7 +54,10 @@ async def collect_content(
     identification = desk.identifier.find_identification(incident)
     keys = [(item.region, item.sequence) for item in history if item.source and not item.is_lost]
     ranges = [(region, sequence, sequence) for region, sequence in keys]
-    received = dict(zip(keys, await desk.mirror.read_decisions(ranges), strict=True))
+    received = {
+        (item.decision.region, item.decision.sequence): item
+        for item in await desk.mirror.read_decisions(ranges)
+    }
     required_keys = dict.fromkeys([*keys[:1], (incident.region, incident.sequence)])
     required = [received[key].decision for key in required_keys if key in received]
     optional = select_decisions(required, (received[key].decision for key in reversed(keys)))

@@ -221,7 +221,10 @@ class Mirror:
         return recent[-1].decision if recent else None
 
     async def read_decisions(self, ranges: list[tuple[int, int, int]]) -> list[ReceivedDecision]:
-        """Return each inclusive (region, first_sequence, last_sequence) of published decisions."""
+        """Return each inclusive (region, first_sequence, last_sequence) of published decisions.
+
+        The ranges come in any order.
+        """
         received_decisions, stored_ranges = [], []
         for region, first, last in ranges:
             recent = self._recent[region]
