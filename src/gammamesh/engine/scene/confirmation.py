@@ -10,7 +10,6 @@ from gammamesh.engine.changes import ChangeKind
 from gammamesh.engine.geometry import Geometry
 from gammamesh.engine.identity import SAME_SOURCE_REACH
 from gammamesh.engine.parameters import PARAMETERS
-from gammamesh.engine.passages import MEAN
 from gammamesh.engine.scene.components import Component
 from gammamesh.engine.scene.estimates import estimate_source, measure_presence
 from gammamesh.engine.scene.fit import SceneFit
@@ -137,12 +136,6 @@ class Confirmation:
             if other.kind is Kind.SOURCE and other is not source
             if other.has_arrived or self._is_certain_removal(other, source, rates_cps)
         )
-        passing_cps = [
-            change.passage[MEAN, slots].sum() / (change.start[1] - change.start[0])
-            for change in self._state.changes.values()
-            if change.passage is not None and change.start[1] > source.changed_s
-        ]
-        others_cps += max(passing_cps, default=0)
         return bool(others_cps > MASKING_SHARE * rates_cps[slots].sum())
 
     def _is_certain_removal(self, removal: Component, source: Component, rates_cps: Floats) -> bool:
