@@ -130,6 +130,8 @@ def test_any_detector_id_and_text_stays_text(create_desk, tmp_path, crs):
     )
     root = etree.fromstring(archive.read(N42_NAME))
     assert [item.text for item in root.iter("{*}RadDetectorName")] == ids
+    locations = {item.text for item in root.iter("{*}LocationDescription")}
+    assert ("Site grid x_m=100.00,y_m=120.00" in locations) == (crs is None)
     page = html.fromstring(archive.read("report.html"))
     assert (page.findall(".//script"), page.text_content().count(MARKUP)) == ([], 2)
 

@@ -207,4 +207,5 @@ def _add_position(
 
 
 def _format_grid_position(x_m: float, y_m: float) -> str:
-    return f"Site grid x {x_m:.2f} m, y {y_m:.2f} m"
+    """The schema allows punctuation in only one word of a `LocationDescription`."""
+    return f"Site grid x_m={x_m:.2f},y_m={y_m:.2f}"
