@@ -70,6 +70,8 @@ on a campaign.
 | The error bars use the learned scale of the shielding | The last circle held 113 of 127 sources (`interacting`, 75 seeds from 4500000), most misses by 1 m. A dipole passes for a shift, so its scale is never learned. | They allow for a dipole of 0.1. |
 | A source with 150 nats is normal | One that two detectors show has a mirror image: 17 m away and 2 to 5 nats behind in [one case](bug-location-outside-its-bounds.md). | The grid is used until the other detectors give 50 nats. |
 | Tracks within 0.7 spacings merge | Two sources 22 m apart, which first seemed 30 m apart, were added and merged twice. | Two that the scene holds merge within 0.4. |
+| Only standing tracks seed the scene | From a checkpoint of 0.4.0, a stay that had ended was fitted as a standing source under a shadow, and listed again under its closed id. | Stays that the scene has not seen are seeded with their end. |
+| A key stays on its component | A fit dragged a parked cargo's component 70 m onto a threat, and the id followed (`beside-mover` 4550080). | After a search, it returns to the source at its track. |
 | A suspicion needs an exclusion | One from the misfit of a source's first estimates lasted as long as that source, and 10 minutes more. | It ends once its evidence has lapsed, if a standing source arrived there in its seconds. |
 
 A wrong guess: one solver with dense Jacobians would also fit paths. It was built and tested, but a path has about 130 parameters on short

@@ -290,7 +290,7 @@ class Reconciler:
         """Improve the stored components. They are then the same list as the result's `scene`."""
         stored, tables = self._state.scene, self._tables
         scatter_sd = tables.priors[Kind.SOURCE].scatter_sd
-        scene = seed_components(self._state, tracks, self._spacing_m, scatter_sd)
+        scene = seed_components(self._state, tracks, tables.geometry, scatter_sd)
         window = build_window(
             tables.geometry, tables.priors, self._history, fit, scene, has_core=has_core
         )

@@ -6,11 +6,14 @@ import numpy as np
 from msgspec.structs import replace
 
 from gammamesh.engine.arrays import Span
+from gammamesh.engine.changes import ChangeKind
 from gammamesh.engine.evidence import convert_to_estimate
+from gammamesh.engine.geometry import Geometry
 from gammamesh.engine.identity import SAME_SOURCE_REACH
 from gammamesh.engine.parameters import PARAMETERS
 from gammamesh.engine.scene.components import Anchor, Component, build_source
-from gammamesh.engine.scene.priors import ABSENT
+from gammamesh.engine.scene.priors import ABSENT, Kind
+from gammamesh.engine.scene.search import MAX_COMPONENT_COUNT
 from gammamesh.engine.state import EngineState
 from gammamesh.engine.track import Track, TrackState
 from gammamesh.engine.tracker import SIMULTANEOUS_S, is_past
@@ -53,10 +56,10 @@ def list_tracks(state: EngineState) -> dict[int, Track]:
 
 
 def seed_components(
-    state: EngineState, tracks: dict[int, Track], spacing_m: float, scatter_sd: float
+    state: EngineState, tracks: dict[int, Track], geometry: Geometry, scatter_sd: float
 ) -> list[Component]:
     """Return the stored components, with one for each of `tracks`, and with no other keys."""
-    first_s = int(state.edges_s[0])
+    first_s, spacing_m = int(state.edges_s[0]), geometry.spacing_m
     folded = (_fold_component(c, first_s, state.time_s) for c in state.scene.components)
     scene = [c if not c.key or c.key in tracks else _release_key(state, c) for c in folded if c]
     for key in sorted(tracks.keys() - {component.key for component in scene}):
@@ -77,11 +80,40 @@ def seed_components(
             estimate.strength_cps,
         )
         scene.append(replace(build_source(point, strength_cps, onset_s, scatter_sd), key=key))
+    scene += _seed_ended_stays(state, scene, geometry, scatter_sd)
     reported = {i.track: i.report for i in state.incidents if i.report and not i.record}
     for index, component in enumerate(scene):
         report = reported.get(tracks[component.key]) if component.key else None
         scene[index] = replace(component, anchor=_build_anchor(report) if report else None)
     return scene
+
+
+def _seed_ended_stays(
+    state: EngineState, scene: list[Component], geometry: Geometry, scatter_sd: float
+) -> list[Component]:
+    """Return a source for each stay that began and ended since the last review, unknown to `scene`.
+
+    Births would fit it as a source that stays, under a shadow that cancels it.
+    """
+    first_id, state.scene.next_change_id = state.scene.next_change_id, state.next_change_id
+    sources = [component for component in scene if component.kind is Kind.SOURCE]
+    known_count = len(sources)
+    for key, change in state.changes.items():
+        if key < first_id or change.kind is not ChangeKind.SOURCE or change.end is None:
+            continue
+        onset_s, end_s = (sum(span) // 2 for span in (change.start, change.end))
+        is_known = any(math.dist(c.point, change.point) < geometry.spacing_m for c in sources)
+        responses = geometry.compute_responses(np.array([change.point]))[0]
+        strength_cps = change.excess @ responses / (responses @ responses + 1e-300)
+        if (
+            state.edges_s[0] <= onset_s < end_s <= state.time_s
+            and strength_cps > 0
+            and not is_known
+        ):
+            source = build_source(change.point, strength_cps, onset_s, scatter_sd)
+            changes, log_levels = (*source.changes, (end_s, end_s)), [*source.log_levels, ABSENT]
+            sources.append(replace(source, changes=changes, log_levels=np.array(log_levels)))
+    return sources[known_count:][: max(MAX_COMPONENT_COUNT - len(scene), 0)]
 
 
 def restore_keys(

@@ -27,7 +27,8 @@ class SceneState(Struct, kw_only=True, omit_defaults=True):
     `declined_keys` are those of the tracks that the scene explains by something else than sources.
     `items` are the likely sources that are listed as `unverified`. The counters that are
     quarantined as `overloaded` are not tried again before `core_due_s`. The fits so far have
-    used the budget of the time up to `busy_s`.
+    used the budget of the time up to `busy_s`. The last review knew the accepted changes before
+    `next_change_id`.
     """
 
     components: list[Component] = field(default_factory=list)
@@ -37,3 +38,4 @@ class SceneState(Struct, kw_only=True, omit_defaults=True):
     due_s: int = 0
     core_due_s: int = 0
     busy_s: float = 0.0
+    next_change_id: int = 0

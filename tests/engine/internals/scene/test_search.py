@@ -5,6 +5,7 @@ import math
 import numpy as np
 import pytest
 
+from gammamesh.engine import Geometry
 from gammamesh.engine.scene import search
 from gammamesh.engine.scene.components import build_source
 from gammamesh.engine.scene.estimates import estimate_source
@@ -12,11 +13,12 @@ from gammamesh.engine.scene.fit import fit_scene
 from gammamesh.engine.scene.priors import Kind
 from gammamesh.engine.scene.proposals import Proposer
 from gammamesh.engine.scene.seeding import seed_components
+from gammamesh.engine.scene.state import SceneState
 from gammamesh.engine.state_codec import decode_state
 from tests.engine.builders.companions import DISTANT, compute_excess, create_site
 from tests.engine.internals.scene.windows import build_window
 from tests.engine.misreporting import find_nearest
-from tests.engine.synthetic import START_S, SyntheticSite
+from tests.engine.synthetic import CONFIG, START_S, SyntheticSite
 
 ONSET_S = START_S + 60
 
@@ -87,5 +89,16 @@ def test_a_compact_state_forgets_the_changes_after_its_time():
     monitor = site.replay()[0]
     state = decode_state(monitor.export_compact_state())
     assert max(component.changed_s for component in state.scene.components) > state.time_s
-    scene = seed_components(state, {}, 39.0, 0.09)
+    scene = seed_components(state, {}, Geometry(site.layout, CONFIG), 0.09)
     assert [component.changed_s for component in scene] == [ONSET_S]
+
+
+def test_a_state_without_a_scene_seeds_a_stay_that_has_ended_once():
+    site = SyntheticSite(300)
+    site.add_source((80, 80), 12.0, ONSET_S, ONSET_S + 80)
+    state, geometry = decode_state(site.replay()[0].export_state()), Geometry(site.layout, CONFIG)
+    state.scene = SceneState()
+    (source,) = seed_components(state, {}, geometry, 0.09)
+    assert [span[0] for span in source.changes] == pytest.approx([ONSET_S, ONSET_S + 80], abs=8)
+    assert np.exp(source.log_levels) == pytest.approx([0, 12, 0], rel=0.3)
+    assert seed_components(state, {}, geometry, 0.09) == []
