@@ -23,8 +23,8 @@ test-batch: $(INSTALLED)
 	taskset -c $$($(CORES) batch) sh -c '$(PYTEST) -n $(CORE_COUNT) -m "not live"'
 
 test-live: $(INSTALLED)
-	taskset -c $$($(CORES) live) sh -c '$(PYTEST) -n $$(( ($(CORE_COUNT) + 2) / 3 )) -m live'
-	$(CORES) release $${CHECKS_PID:-$$PPID}
+	taskset -c $$($(CORES) live) sh -c '$(PYTEST) -n $$(( ($(CORE_COUNT) + 2) / 3 )) -m live'; \
+		status=$$?; $(CORES) release $${CHECKS_PID:-$$PPID}; exit $$status
 
 lint: $(INSTALLED)
 	$(BIN)/ruff check .
