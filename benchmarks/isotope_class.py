@@ -98,7 +98,7 @@ def run_trials(sample, others, rain, scenario, rate_cps, options, seed):
         reference = generator.poisson(BACKGROUND_TIME_S * background_cps).astype(float)
         background = Spectrum(reference, edges_kev, BACKGROUND_TIME_S)
         counts, elapsed_s, classes = np.zeros(len(rates)), 0, []
-        for look_s in LOOKS_S[rate_cps]:
+        for look_s in options.time_scale * np.array(LOOKS_S[rate_cps]):
             counts, elapsed_s = counts + generator.poisson(rates * (look_s - elapsed_s)), look_s
             result = identify_spectrum(Spectrum(counts, edges_kev, look_s), background, templates)
             classes.append(str(result.source_class))
@@ -118,6 +118,7 @@ def main() -> None:
     parser.add_argument("--part", choices=("development", "held-out"), default="development")
     parser.add_argument("--scenarios", nargs="+", choices=SCENARIOS, default=SCENARIOS)
     parser.add_argument("--detectors", type=int, default=4, help="whose counts are summed")
+    parser.add_argument("--time-scale", type=float, default=1, help="multiplies the looks' times")
     parser.add_argument("--bins", type=int, default=32)
     parser.add_argument("--trials", type=int, default=10, help="for each spectrum and rate")
     parser.add_argument("--seed", type=int, default=4810000)

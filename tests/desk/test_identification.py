@@ -134,5 +134,5 @@ def test_second_desk_asks_only_if_the_first_has_not(create_desk):
 def test_site_of_plain_counters_is_never_asked(desk):
     desk.publish(build_decision(0, 1, build_source("0-1")))
     assert desk.get_json("/api/incidents/0-1")["identification"] is None
-    assert desk.http.get("/api/incidents/0-1/identification").status_code == 404
+    assert desk.get_json("/api/incidents/0-1/identification") is None
     assert desk.link.handle_detector_answer is None

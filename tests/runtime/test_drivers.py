@@ -13,9 +13,12 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from gammamesh.model.reading import MAX_COUNT, NO_READING
+from gammamesh.protocol.mesh.recorder import Recorder
+from gammamesh.runtime import real_detector
 from gammamesh.runtime.instrument import drivers
 from gammamesh.runtime.instrument.port import open_serial_port
 from gammamesh.runtime.instrument.timing import BurstAssembler
+from gammamesh.spectra.messages import SpectrumQuery, decode_answer, encode_query
 from gammamesh.spectra.spectrum import BIN_EDGES_KEV
 
 CESIUM_BIN = np.searchsorted(BIN_EDGES_KEV, 662) - 1
@@ -143,3 +146,24 @@ def test_bins_stay_with_their_count_when_it_is_dated():
     assert [(count.bins[0], ended_at) for count, ended_at in dated] == [
         (i, i + 1) for i in range(5)
     ]
+
+
+def test_detector_answers_with_the_bins_of_the_seconds_that_it_stamped(monkeypatch):
+    station_type = mock.Mock()
+    monkeypatch.setattr(real_detector, "DetectorStation", station_type)
+    recorder = station_type.return_value.recorder = Recorder(lambda now: 5000 + now, None, True, 0)
+    station_type.return_value.record_count = lambda count, now, age_s: recorder.record_count(
+        count, now - age_s, now
+    )
+    recorder.observe_beacon(5000, 0)
+    recorder.is_stamping, recorder.clock.time_correction_s = True, 1000
+    runner = mock.Mock()
+    runner.clock.get_now.side_effect = lambda: now
+    now = 0.0
+    detector = real_detector.RealDetector(mock.Mock(detectors=[mock.Mock()]), runner, False, True)
+    # The third count ends in a second that is taken, so it is discarded.
+    for now, count in (10.0, 1), (11.0, 10), (11.1, 100), (12.0, 1000):
+        detector._record_counts([(drivers.BinnedCount(count, np.full(32, count)), now)])
+    answer_query = station_type.call_args.kwargs["answer_query"]
+    answer = decode_answer(answer_query(encode_query(SpectrumQuery(4010, 5, False))))
+    assert (answer.live_time_s, answer.counts[0]) == (2, 1010)

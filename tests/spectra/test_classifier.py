@@ -115,6 +115,16 @@ def test_harmless_needs_a_background_and_no_neutrons():
         assert identify_spectrum(spectrum, background).reason == expected
 
 
+@pytest.mark.parametrize(
+    ("top_kev", "expected"), [(3000, "identified"), (1700, "identified"), (900, "short_range")]
+)
+def test_threshold_and_ceiling_of_an_instrument_are_left_out(top_kev, expected):
+    spectra = measure({("F-18", "patient"): 200}, 120, edges_kev=CHANNEL_EDGES_KEV)
+    for item in spectra:
+        item.counts[(item.edges_kev[:-1] < 85) | (item.edges_kev[:-1] > top_kev)] = 0
+    assert identify_spectrum(*spectra).reason == expected
+
+
 def test_spectra_without_a_common_range_are_refused():
     spectrum = Spectrum(np.ones(32), np.linspace(2000, 9000, 33), 30)
     with pytest.raises(InputError, match="share too little"):

@@ -76,6 +76,7 @@ FILES = {
     "mev.tsv": (format_table("Counts\tE [MeV]", "{count}\t{mev}"), None),
     "centers.csv": (format_table("channel,center_kev,counts", "{channel},{center},{count}"), None),
     "edges.csv": (format_table("high_kev,low_kev,count", "{high},{energy},{count}"), None),
+    "units.csv": (format_table("energy,counts,live_time\nkeV,,s", "{energy},{count},300 s"), 300),
     "rates.csv": (format_table("energy,cps,live_time_s", "{energy},{rate},300"), 300),
 }
 

@@ -23,6 +23,7 @@ from gammamesh.spectra.templates import COMPONENT_COUNT, Templates, build_templa
 FINE_BIN_COUNT, MIN_FINE_CHANNEL_COUNT = 2 * BIN_COUNT, 250
 MIN_BIN_SHARE = 0.3
 """Of the bins from 40 to 3,000 keV, which the channels must cover."""
+MIN_TRIMMED_COUNT, MAX_CEILING_KEV = 2000, 1800.0
 SCALE_SIGMA, UNKNOWN_SCALE_SIGMA = 0.04, 1.0
 """How well the background's level is known: with both live times, and without."""
 NEGLIGIBLE_SHARE, STRAY_SHARE = 0.01, 0.0003
@@ -210,7 +211,7 @@ def _estimate_pile_up(
 def _select_edges(spectrum: Spectrum, background: Spectrum | None) -> FloatArray:
     """Return the bins that both spectra cover, and that are no finer than their channels.
 
-    They start above the discriminator's threshold. Of many channels, the last may be an overflow.
+    Of many channels, the last may be an overflow.
     """
     spectra = [spectrum, background] if background else [spectrum]
     is_fine = min(len(item.counts) for item in spectra) >= MIN_FINE_CHANNEL_COUNT
@@ -220,9 +221,27 @@ def _select_edges(spectrum: Spectrum, background: Spectrum | None) -> FloatArray
         edges_kev = edges_kev[
             (edges_kev > 0.99 * item.edges_kev[0]) & (edges_kev < 1.001 * top_kev)
         ]
+    edges_kev = _trim_dead_bins(edges_kev, spectrum, background)
     if len(edges_kev) < MIN_BIN_SHARE * len(all_edges_kev):
         raise InputError("the spectrum and its background share too little of 40 to 3,000 keV")
     return edges_kev
+
+
+def _trim_dead_bins(
+    edges_kev: FloatArray, spectrum: Spectrum, background: Spectrum | None
+) -> FloatArray:
+    """Drop the bins beyond the instrument's threshold or ceiling, and the bin that each cuts.
+
+    Nature leaves no such bins empty in a background of enough counts.
+    """
+    if background is None or background.counts.sum() < MIN_TRIMMED_COUNT:
+        return edges_kev
+    filled = np.flatnonzero(spectrum.rebin_counts(edges_kev) + background.rebin_counts(edges_kev))
+    if not len(filled):
+        return edges_kev
+    first = filled[0] + 1 if filled[0] else 0
+    has_ceiling = edges_kev[filled[-1] + 1] < min(MAX_CEILING_KEV, edges_kev[-1])
+    return edges_kev[first : filled[-1] + 1 if has_ceiling else None]
 
 
 @lru_cache(maxsize=3)

@@ -83,6 +83,7 @@ def create_backup(
             directory.rename(destination)
         sync_directory(destination.parent)
     with suppress(OSError):  # The data directory may be a read-only copy.
+        (data_directory / RECEIPT_NAME).unlink(missing_ok=True)  # Another user may own it.
         (data_directory / RECEIPT_NAME).touch()
         os.utime(data_directory / RECEIPT_NAME, (created_at, created_at))
     return manifest

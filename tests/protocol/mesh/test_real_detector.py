@@ -126,3 +126,23 @@ def test_a_missing_port_is_an_input_error(cluster, tmp_path):
     result = subprocess.run(command, capture_output=True, text=True)
     assert result.returncode == 2
     assert f"--serial {tmp_path / 'absent'}" in result.stderr
+
+
+@pytest.mark.live
+def test_open_gamma_events_reach_the_regions_log(cluster):
+    controller, device = os.openpty()
+    options = "--format", "opengamma", "--energy-calibration", "0,1", "--serial", os.ttyname(device)
+    first_s = int(cluster.clock.read_site_time())
+    deadline = time.monotonic() + TIMEOUT_S
+    with subprocess.Popen(build_command(cluster, *options)) as process:
+        try:
+            assert os.read(controller, 64) == b"set out events\n"
+            while not {701, 702} <= set(read_logged_counts(cluster, first_s)):
+                assert time.monotonic() < deadline and process.poll() is None
+                for count in [701, 702] * 5:
+                    cluster.sleep_until(int(cluster.clock.read_site_time()) + 1)
+                    os.write(controller, b"662;" * count + b"\r\n")
+        finally:
+            process.terminate()
+    os.close(controller)
+    os.close(device)

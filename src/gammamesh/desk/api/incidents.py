@@ -111,13 +111,13 @@ async def get_incident(desk: ViewerDesk, incident_id: str) -> Response:
     return build_json_response(require_entry(desk, incident_id).incident)
 
 
-@router.get("/incidents/{incident_id}/identification", **describe_route(IncidentIdentification))
+@router.get(
+    "/incidents/{incident_id}/identification", **describe_route(IncidentIdentification | None)
+)
 async def get_incident_identification(desk: ViewerDesk, incident_id: str) -> Response:
-    """The isotope class of an incident, with the spectra that it rests on."""
+    """The isotope class of an incident, with its spectra. Null if no spectrometer was asked."""
     incident = require_entry(desk, incident_id).incident
-    if (identification := desk.identifier.find_identification(incident)) is None:
-        raise HTTPException(404, f"No spectrometer has been asked about incident {incident_id}.")
-    return build_json_response(identification)
+    return build_json_response(desk.identifier.find_identification(incident))
 
 
 @router.get("/incidents/{incident_id}/history", **describe_route(list[HistoryEntry]))

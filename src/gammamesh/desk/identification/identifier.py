@@ -7,7 +7,7 @@ import asyncio
 import contextlib
 import time
 from collections import defaultdict
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 
 from msgspec import structs
@@ -88,15 +88,14 @@ class Identifier:
             await asyncio.sleep(TURN_S / self._clock.speed)
             self._asked_regions.clear()
             for incident in list(self._incidents.open_incidents.values()):
-                await self._start_measurement(incident)
+                with _log_failure(incident.incident):
+                    await self._start_measurement(incident)
             # A region's allowance goes first to the incidents that have had the least of it.
             for key in sorted(
                 self._progress, key=lambda k: self._progress[k].measurement.query_count
             ):
-                try:
+                with _log_failure(key):
                     await self._continue_measurement(key)
-                except Exception as error:  # A class is advice, so it must never stop a desk.
-                    log_event("identification_failed", incident=key, error=repr(error))
                 await asyncio.sleep(0)
 
     def _list_records(self, *incident_ids: str) -> list[Record]:
@@ -197,6 +196,15 @@ class Identifier:
             await self._log.append(
                 "identification", incident_id, SYSTEM_OPERATOR, None, identification=identification
             )
+
+
+@contextlib.contextmanager
+def _log_failure(incident_id: str) -> Iterator[None]:
+    """A class is advice, so no fault in finding it may stop a desk."""
+    try:
+        yield
+    except Exception as error:
+        log_event("identification_failed", incident=incident_id, error=repr(error))
 
 
 def _find_new_onset_s(

@@ -9,7 +9,6 @@ from gammamesh.importers.table import (
     NUMBER_START_PATTERN,
     Header,
     MissingHeaderError,
-    Row,
     Table,
     open_table,
 )
@@ -22,6 +21,7 @@ LIVE_TIME_NAMES = ("live time s", "live time", "duration s", "measurement time s
 ENERGY_PATTERN = re.compile(r"energ|[km]ev$")
 UPPER_PATTERN = re.compile(r"high|upper|max|end|^to|hi(?:kev|mev)?$")
 CENTER_PATTERN = re.compile(r"cent|mid")
+UNIT_PATTERN = re.compile(r"[(\[]?(?:kev|s|counts?|cts|cps|-|#)?[)\]]?", re.IGNORECASE)
 LIVE_TIME_PATTERN = re.compile(
     r'(?:live|measurement)[ _]?time[ _]?[(\[]?(?:s|secs?|seconds)?[)\]]?[\s:=,;"]+'
     r'(\d+(?:[.,]\d+)?)\s*(?:s|secs?|seconds)?[\s,;"]*$',
@@ -56,6 +56,8 @@ def _list_energy_columns(header: Header) -> list[int]:
 
 def _parse_table(table: Table) -> RawSpectrum:
     rows = list(table.read_rows())
+    if rows and all(UNIT_PATTERN.fullmatch(cell) for cell in rows[0][1]):
+        del rows[0]
     if _is_data(table.header):
         rows.insert(0, (table.header_line, table.header))
         is_channel = [cells[0] for _, cells in rows[:3]] in (["0", "1", "2"], ["1", "2", "3"])
@@ -65,13 +67,14 @@ def _parse_table(table: Table) -> RawSpectrum:
         raise table.build_error(0, f"has {len(rows)} rows of data; a spectrum has one per channel")
     parser = NumberParser(table)
 
-    def parse_column(column: int, rows: list[Row] = rows) -> list[float]:
+    def parse_column(column: int) -> list[float]:
         name = table.header[column]
         return [parser.parse_number(line, name, cells[column]) for line, cells in rows]
 
     live_time_s = _find_live_time(table.title_lines)
-    if (column := table.find_column(*LIVE_TIME_NAMES)) is not None:
-        (live_time_s,) = parse_column(column, rows[:1])
+    if (column := table.find_column(*LIVE_TIME_NAMES)) is not None and rows[0][1][column]:
+        text = rows[0][1][column].removesuffix("s").rstrip()
+        live_time_s = parser.parse_number(rows[0][0], table.header[column], text)
     if (column := table.find_column(*COUNT_NAMES)) is not None:
         counts = parse_column(column)
     elif live_time_s and (column := table.find_column(*RATE_NAMES)) is not None:

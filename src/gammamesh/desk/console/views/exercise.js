@@ -66,7 +66,10 @@ export function renderExerciseTools() {
     renderTool("kill_node"),
     state.tool === "plant_source" &&
       STRENGTH_FACTORS.map((factor) => renderStrength(factor * targetCps)),
-    state.tool === "plant_source" && Object.entries(SOURCE_KINDS).map(renderKind),
-    span({ role: "status", "data-key": "status" }, state.tool ? TOOLS[state.tool][1] : last_event),
+    div(
+      { class: "status-row", "data-key": "status-row" },
+      state.tool === "plant_source" && Object.entries(SOURCE_KINDS).map(renderKind),
+      span({ role: "status", "data-key": "status" }, state.tool ? TOOLS[state.tool][1] : last_event),
+    ),
   );
 }

@@ -28,8 +28,9 @@ export function renderIdentification({ incident, identification }) {
   );
 }
 
-function renderSpectra({ result, spectra }) {
-  if (spectra.length === 0) return null;
+function renderSpectra(details) {
+  if (!details?.spectra.length) return null;
+  const { result, spectra } = details;
   const durationS = Math.max(...spectra.map((item) => item.live_time_s));
   const ids = spectra.map((item) => item.detector).join(", ");
   return [

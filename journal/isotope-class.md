@@ -1,0 +1,68 @@
+# The isotope class
+
+## Problem
+
+Gross counts cannot tell a patient from a threat. A class from a spectrum must be safe first: industrial or special may be called medical or NORM in
+at most 1% of trials, over all looks, with rain, mixtures and unlisted nuclides. The aim was the right class in 90% of trials within 30 s at 20 cps and 600 s at 3.5 cps.
+
+## Data
+
+No spectrum is in the project, and no template is fitted to one. 47 public spectra (RadiaCode measurements from `ckuethe/radiacode-tools`, simulations from
+`sandialabs/InterSpec`) were split by a hash of their names before any was opened: 24 for development and 23 held out. The development part did shape the *model*:
+which physics it has, and how wide its errors are. Two held-out thorium spectra were later looked at, after a report of wrong answers (below), so they are no longer independent.
+`docs/isotopes.md` has the figures.
+
+## Design
+
+Bayesian model comparison over single sources and pairs, in two stages: a Gaussian screening of about 70,000 templates with one shared covariance, then
+about 150 Gauss-Newton fits with a negative binomial likelihood. One answer takes 0.13 s on one core. A trained network was not tried: its weights would be a data
+file that nobody can review, and it has no fit test.
+
+| Step, on the 24 development spectra at full counts | Right |
+|---|---|
+| First model: two-stream transport, five components with free weights, independent errors per bin | 13 |
+| Correlated errors of the continuum, calibration offsets, a fixed pile-up term | 12 |
+| Pile-up with its own fitted scale | 14 |
+| Screening anchored to the total; a narrower prior on a second source's share; a flat tail in the response | 22 |
+| Wings on the peaks; no unlisted lines under 90 keV; the masking weight that falls with time | 23 |
+| Electron escape, partly absorbed annihilation photons, thorium as a metal | 24 |
+
+What went wrong on the way:
+
+- **A second source absorbs any model error.** F-18 and Cs-137 became "with Pu-239". I first blamed the continuum's shape and added correlated errors, which did not help. The cause was
+  pile-up above the last peak: 0.2% of the counts, in bins where the model had none.
+- **The screening chose nonsense at high counts.** With errors in proportion to the data, an amplitude near zero is cheap (Peelle's puzzle). One more pseudo-bin, the total, fixed it.
+- **Thorium was called special or industrial** in two long measurements. A pair is now also fitted with errors 2.5 times as wide, and the two posteriors are averaged. Both spectra
+  are now unknown, with Th-232 as the likeliest nuclide. Th-228 is no longer industrial but unknown, since it is most of natural thorium's spectrum.
+- **Tighter priors gain nothing at low counts.** Halving the errors of shape, scatter and background level gave 70 right of 96 harmless trials against 71, and 8 dangerous of 130 against 7.
+  Counting statistics set the limit, so the wide priors stay, for other detectors.
+
+## Safety against speed
+
+The two targets conflict for harmless sources. A shielded threat adds a smooth continuum, and so does a patient's body or a truck's load. Bare F-18 beside shielded
+Am-241 *is*, within the counts of 30 s, F-18 in a patient. Development spectra, four detectors, last look only, both rates:
+
+| Weight on masked threats, and threshold | Harmless sources right | Dangerous: threat is 50% of the excess | 30% | Threat in rain |
+|---|---|---|---|---|
+| 1, 0.9 | 71/96 | 7/130 | 21/78 | 8/78 |
+| 4, 0.9 | 62/96 | 4/130 | 13/78 | 6/78 |
+| 10, 0.8 | 65/96 | 3/130 | 14/78 | 6/78 |
+| 10, 0.9 | 46/96 | 1/130 | 10/78 | 2/78 |
+
+No threat that stood alone was called harmless at any setting. A constant weight of 10 still gave 4 of 96 over all looks at 20 cps, and kept long measurements of K-40 and Ra-226 unknown. The weight is now
+5 + 25 × (30 / significance)², like the boundary of a group sequential test, and twice that beside radon. That gave 1 of 256 over all looks, and 22 of 64 harmless sources right at 30 s.
+The safe side was chosen: until the class is certain, the card says unknown and names the likeliest nuclide.
+
+## On a live site
+
+- **Pull, not push.** Spectra from every detector each second would multiply the mesh's traffic. A query for the sum since the onset is idempotent, so the transport needs no state and no retries of its own.
+- **A burst of eight queries lost some** when they shared a relay, which holds four. The desk now sends one a second.
+- **Only one desk asks.** The result is a record, which the other desk copies; that one takes over if records stop.
+- **A harmless class must not outlive its source.** A rise or a return restarts the measurement, and withdraws the class first. If the excess is much more than the incident's strength explains,
+  rain or a neighbor may dominate the spectrum, and a harmless class is withheld.
+- **A known source does not sound on `unknown`** for too few counts. A passing truck is nearly always unknown, so its lane would sound at every visit.
+
+## Next
+
+- A site's crystals are known, and their gain could be read from the K-40 line of their own backgrounds. Fixing both would remove much of the doubt between K-40 and Co-60 in 32 bins.
+- A distant detector's spectrum would measure the rain, so that it could be subtracted.
