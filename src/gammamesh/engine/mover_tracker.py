@@ -16,7 +16,7 @@ from gammamesh.engine.classifier import PEAK_REACH
 from gammamesh.engine.counters.overload import find_misreading_counters
 from gammamesh.engine.course import Course
 from gammamesh.engine.evidence import NORMAL_95
-from gammamesh.engine.fit import Estimate
+from gammamesh.engine.fit import Estimate, Measurement, predict_excess
 from gammamesh.engine.geometry import Geometry
 from gammamesh.engine.history import Fit, History
 from gammamesh.engine.motion import MotionTest
@@ -27,8 +27,8 @@ from gammamesh.engine.quarantine import Quarantines
 from gammamesh.engine.readings import PAGE_S
 from gammamesh.engine.scene.path import Path
 from gammamesh.engine.scene.path_departure import REST_SPACINGS
-from gammamesh.engine.scene.priors import Priors
-from gammamesh.engine.source_meter import SourceMeter
+from gammamesh.engine.scene.priors import Kind, Priors
+from gammamesh.engine.source_meter import SourceMeter, compute_absence_nats
 from gammamesh.engine.step_evidence import MAX_PATH_S
 from gammamesh.engine.track import Track, TrackState
 from gammamesh.engine.track_changes import assume_estimate
@@ -82,6 +82,7 @@ class MoverTracker:
         self._motion = motion
         self._quarantines = quarantines
         self._departure_tests: dict[Track, tuple[int, int]] = {}
+        self._faint_cps = priors[Kind.SOURCE].levels[0][1]
         self._paths = TrackPaths(geometry, history, tracker.changes, priors)
 
     def add_moving_track(self, course: Course, fit: Fit) -> Track:
@@ -203,6 +204,7 @@ class MoverTracker:
             track
             for track, nats in supports.items()
             if nats > PARAMETERS.support_nats * min(shares[track] - 1, 0)
+            or (shares[track] < 1 and self._awaits_remnant(track, previous[track], fit, end_s))
         ]
         for track in tracks:
             if track not in present:
@@ -243,11 +245,45 @@ class MoverTracker:
         """End a source that the counts since `course` exclude. Without them, it may stand there."""
         shares = self._tracker.compute_read_shares(course.point, course.time_s, end_s)
         if shares.mean() > 1 / 2:
+            window = self._measure_rest(track, course, fit, end_s)
+            remnant = window and self._locate_remnant(track, course, window)
             self._paths.end_path(track, fit, has_left=True)
-            self._tracker.end(track, (end_s - 1, end_s), fit)
+            if window and remnant:
+                self._tracker.set_estimate(
+                    track, remnant, window, course.point, course.time_s, end_s
+                )
+                self._settle(track, course.time_s + 1)
+            else:
+                self._tracker.end(track, (end_s - 1, end_s), fit)
         else:
             self._paths.end_path(track, fit, has_left=False)
             self._settle(track, end_s)
+
+    def _awaits_remnant(self, track: Track, course: Course, fit: Fit, end_s: int) -> bool:
+        """Return whether the counts neither show nor exclude a faint source where `track` rested.
+
+        A path has one strength, so the counts also exclude one that is shielded after it parks.
+        """
+        if (window := self._measure_rest(track, course, fit, end_s)) is None:
+            return False
+        faint = assume_estimate(self._geometry, course.point, self._faint_cps)
+        nats = compute_absence_nats(window, predict_excess(self._geometry, faint))
+        return nats < PARAMETERS.exclusion_nats and not self._locate_remnant(track, course, window)
+
+    def _measure_rest(
+        self, track: Track, course: Course, fit: Fit, end_s: int
+    ) -> Measurement | None:
+        """Return the excess from `course` up to `end_s`, if `track` had come to rest by then."""
+        if course.time_s - track.changed_s < SIMULTANEOUS_S or end_s <= course.time_s:
+            return None
+        return self._meter.measure_mean(track, fit, course.time_s, end_s, course.time_s)
+
+    def _locate_remnant(self, track: Track, course: Course, window: Measurement) -> Estimate | None:
+        estimate = self._meter.locate_source(
+            window, course.point, track.estimate.attenuation_per_m, PARAMETERS.change_nats
+        )
+        reach_m = self._geometry.spacing_m / 2
+        return estimate if estimate and math.dist(estimate.point, course.point) < reach_m else None
 
     def _settle(self, track: Track, end_s: int) -> None:
         """Leave `track` to the tests of standing sources, from `end_s` on."""
