@@ -1,0 +1,37 @@
+# Central nodes with shared heads
+
+## Problem
+
+With one transmitter for each node, every byte that a follower forwards is paid twice: by the follower, and again in the leader's entry.
+Nodes at the k-medoids hear a third of their region each, so two thirds of all counts were forwarded, and a node's death left a third of
+the detectors without a route. A model of the radio put the busiest node at 182 B/s for those positions, and at 133 B/s if all three hear the
+same first-hop relays, the heads.
+
+## Design
+
+- One node stands beside the region's medoid, and the others beside its nearest neighbors that keep 30 m from every node.
+- 8 heads are chosen by greedy facility location among the detectors that the most nodes can hear. A head sends each frame to all of them.
+- Only one node answers a head. The plan names the highest rank, and a head leaves a node that leads, because the leader has the least air time.
+- 8 further detectors in range of all nodes are spares. They have links to the nodes, and use them only while their planned head is dead or busy.
+- With `node_link_count = 1` the heads are not shared, since one shared head would be a single point of failure.
+- A tile whose hop diameter exceeds twice `max_hop_count` is divided again. The 4 km fence becomes three regions.
+- Existing regions keep their nodes. `plan --revise --center` moves them.
+
+## What it costs
+
+@PLANNER@
+
+A disc of failed detectors that covers the center takes the heads with it. That is the price of the design, and `spread_nodes` keeps the
+earlier placement for a site whose center is exposed. These trials fail only detectors; a disaster that size would take central nodes too.
+
+## What failed, and wrong guesses
+
+- **I expected 8 heads to be enough.** When 5 of them died, one survivor ended up with 41 to 54 slots. It can forward about 40 readings a second, so
+  its queue stayed at 400 to 500 readings, and over a tenth of the readings of the first 15 s had not arrived 15 s later. With spares, and with a `busy` flag
+  that moves detectors off a relay with 26 slots, no head kept more than 27, and the queue fell.
+- **A weight of 5 to 200 on detectors that no head reaches changed nothing.** 73 of 100 `grid` regions have a few corner detectors at 3 hops under
+  every weight, because no detector in range of all three nodes reaches them. The heads now do not wait for those.
+- **8 links for each detector were too few by luck alone.** A seeded test of 6,300 survivors lost one whose 8 peers had all failed, which has a chance of
+  about 1 in 3 for any topology. The minimum is now 10.
+- **Opening the session with the second parent in advance** did not shorten a re-route, and neither did waiting 1.5 s for a candidate that has
+  answered its handshake. With 30% of the detectors dead, the last one had a route after 7 to 12 s in each variant (8 seeds each).
