@@ -21,6 +21,8 @@ MAX_LINK_COUNT = 16
 MAX_RELAY_LINK_COUNT = 24
 """Applies instead to the links that give a deeper detector a choice of relays."""
 UPLINK_CHOICE_COUNT = 3
+MAX_BALANCED_SLOT_COUNT = 15
+"""A head with more detectors behind it gives some to other heads, where the ranges allow."""
 EDGE_NEIGHBOR_COUNT = 20
 """A detector with fewer detectors in range is at a region's edge, or on a quay."""
 
@@ -138,6 +140,35 @@ def _grow_tree(
     return tree
 
 
+def _move_subtree(graph: RangeGraph, tree: Tree) -> bool:
+    """Move a subtree from an overloaded head to a less loaded one. Return whether there was one.
+
+    Levels are filled without regard to what lies behind them, such as a pier.
+    """
+    parents, depths, ranks = tree
+    order = sorted(range(len(parents)), key=depths.__getitem__)
+    heads, sizes = list(range(len(parents))), [1] * len(parents)
+    for detector in order:
+        if depths[detector] > 1:
+            parent = parents[detector]
+            heads[detector], ranks[detector] = heads[parent], ranks[parent]
+    for detector in reversed(order):
+        if depths[detector] > 1:
+            sizes[parents[detector]] += sizes[detector]
+    moves = [
+        (sizes[detector] * (sizes[head] - sizes[heads[peer]] - sizes[detector]), detector, peer)
+        for detector, head in enumerate(heads)
+        if sizes[head] > MAX_BALANCED_SLOT_COUNT and depths[detector] > 1
+        for peer in graph.neighbors[detector]
+        if depths[peer] == depths[detector] - 1
+    ]
+    # The first item is half the fall in the sum of the squared loads.
+    gain, detector, peer = max(moves, default=(0, 0, 0))
+    if gain > 0:
+        parents[detector] = peer
+    return gain > 0
+
+
 def _trace_routes(existing: list[list[int]]) -> Tree:
     """Return the part of the tree of first-ranked links that still reaches a fusion node."""
     tree = Tree([0] * len(existing), [0] * len(existing), [0] * len(existing))
@@ -172,6 +203,8 @@ def _link_detectors(
             links[peer].add(detector)
 
     tree = _grow_tree(graph, roots, links, _trace_routes(existing))
+    while not any(existing) and _move_subtree(graph, tree):
+        pass
     for detector, parent in enumerate(tree.parents):
         add_uplink(detector, parent)
         uplinks[detector] += existing[detector]

@@ -11,7 +11,7 @@ from typing import NamedTuple, Protocol
 
 from cryptography.hazmat.primitives.ciphers.aead import AESCCM
 
-from gammamesh.model.address import is_replica
+from gammamesh.model.address import is_detector, is_replica
 from gammamesh.protocol.codec.frame import (
     CIPHER_KEY_BYTES,
     MAX_COUNTER,
@@ -224,6 +224,13 @@ class Transmitter:
         links = [link for link in self._active_links if self._is_handshake_due(link, now)]
         if not links:
             return None
+        if is_detector(self._address):
+            # No child's session is of use until the replicas hear their head.
+            links = [
+                link
+                for link in links
+                if is_replica(link.peer) and not link.handshake.unanswered_count
+            ] or links
         link = min(links, key=_rank_handshake)
         if link.handshake.pending_welcome:
             frame = link.handshake.take_welcome(now)
