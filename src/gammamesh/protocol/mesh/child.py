@@ -12,8 +12,6 @@ MAX_NACK_ATTEMPTS = 3
 SEQUENCE_TIMEOUT_S = 12.0
 """After a longer silence, the sequence number may have wrapped or served another parent."""
 ROSTER_PERIOD_S = 2.5
-MAX_TIMELY_DELAY_S = 0.75
-"""Nobody waits for a link whose rounds arrive later than this after their second ends."""
 MAX_MISSED_ROUNDS = 3
 
 
@@ -73,8 +71,9 @@ class ChildLink:
             self.missing_mask = 0
         return nack
 
-    def record_round(self, time_code: int, delay_s: float) -> None:
-        if delay_s <= MAX_TIMELY_DELAY_S:
+    def record_round(self, time_code: int, delay_s: float, max_delay_s: float) -> None:
+        """Nobody waits for a link whose rounds arrive over `max_delay_s` after their second."""
+        if delay_s <= max_delay_s:
             self.timely_time_code = time_code
             excess_s = self.delay_s - delay_s
             self.delay_s = delay_s + 0.9 * excess_s if excess_s > 0 else delay_s

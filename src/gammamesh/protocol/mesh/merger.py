@@ -7,6 +7,8 @@ from gammamesh.protocol.codec.mesh_uplink import TIME_CODE_MASK
 from gammamesh.protocol.mesh.child import MAX_MISSED_ROUNDS, ChildLink
 
 WAIT_MARGIN_S = 0.06
+MAX_CHILD_DELAY_S = 0.45
+"""A relay that waited longer would itself be too late for its parent."""
 MAX_ROUND_LATENESS_S = 0.5
 MAX_STRAGGLER_SHARE = 0.4
 STRAGGLER_DELAY_S = 0.1
@@ -53,7 +55,7 @@ class RoundMerger:
         distance = time_code - self.time_code & TIME_CODE_MASK
         elapsed_s = now - self._opened_at
         if distance <= 1:
-            child.record_round(time_code, elapsed_s - distance)
+            child.record_round(time_code, elapsed_s - distance, MAX_CHILD_DELAY_S)
         if distance:
             return distance == 1 and elapsed_s < 1 + MAX_ROUND_LATENESS_S
         if child in self._awaited:

@@ -35,7 +35,7 @@ from gammamesh.protocol.mesh.router import Router
 MIN_LATE_COUNT, MIN_LATE_SHARE, MAX_LATE_COUNT = 2, 0.4, 8
 """Late readings get a frame of their own from this share of a relay's slots on, within these
 limits. Fewer take less than the frame's header, and wait for the next round."""
-MIN_LATE_BYTES = 24
+MIN_LATE_BYTES = 10
 MIN_ROUND_BYTES = 40
 MAX_BATCH_HEADER_BYTES = 10
 MAX_ROUND_S = 0.95
