@@ -29,7 +29,7 @@ anyone flip one in a recorded frame, and so force long tags on a whole site; the
 head cost the leader 160 B/s; long tags cost it 24.
 
 Audience keys belong to one sender, and travel over the pairwise session. So there is no key of a whole region, and replacing a link key still fences a node.
-Replicas of other regions get no member tags: there are up to 24 of them, and three replicas do not survive a lying node anyway.
+Replicas of other regions get no member tags, since 24 of them would cost each second's halo counts 48 B. The rarer messages with incidents and pins carry a 4 B tag for each addressee.
 
 **Every tag covers the frame's layout.** An acknowledgement names a frame. If an attacker could cut a section off, its reliable segments would count as delivered.
 
@@ -52,6 +52,11 @@ lacked was idle air time, so the scheduler cuts the reliable streams of the two 
 - A HELLO every 2 s is 15 B/s for each dead peer, and a node has up to 24 neighbors. Their retries now share 10 B/s.
 - Putting the responder's offer into WELCOME would cut a session from 80 to about 61 B. It was not built: the initiator would then hold the audience key while the responder still
   tags for the earlier session, and would take that for a guess. A head with 12 children and 3 replicas thus needs 6.9 s for its sessions, and 8.9 s at 10% loss (median of 20).
+- A region's cold start is slower on one transmitter: its first readings commit after 18.6 s, against 12 s with a transmitter for each link. The guess was that handshakes wait too long
+  behind urgent frames. Serving desks before detectors gave 18.2 s, also letting three handshake frames to replicas and desks go in a row 18.7 s, and to detectors too 21.0 s (means of 10 seeds). So
+  strict alternation stays. The air goes to probes and clock samples, of which copies pile up behind the handshakes.
+- Dropping the sessions between regions, by handing out audience keys under the static link keys, would save most of the 1.9 kB that a node spends on 24 neighbors. It was not built: a receiver that has
+  restarted could not tell a recorded halo update from a new one, and updates carry the pins that keep readings from expiring.
 - The change of timing alone turned three tests. A test of a fast oscillator had passed by the luck of its seed: 21 of 30 seeds failed it with the earlier frames. A replica now samples all
   peers as soon as one shows drift, and lengthens its interval more slowly, and 0 of 30 fail.
 
