@@ -99,6 +99,9 @@ class FollowerStream:
     def receive_reject(self, reject: Reject, now: float) -> None:
         """A follower repeats its gap for each append, also while the repair is under way."""
         self.is_synchronized = False
+        if reject.hint.log_index < reject.last_index <= self.match_index:
+            # A snapshot that replaces a diverged log also drops matching entries that follow it.
+            self.match_index = self.held_index = reject.hint.log_index
         is_known = reject.hint >= self._log.base and self._log.contains(reject.hint)
         if is_known and not reject.needs_snapshot:
             self._skip_through(reject.hint.log_index)  # Its acknowledgement may have been lost.
