@@ -85,8 +85,11 @@ def test_peer_with_a_full_disk_confirms_no_record(desk_pair):
     first, second = desk_pair
     with fill_disk(second):
         body = {"operator": "Operator 1", "text": "a" * 4000}
-        assert first.http.post("/api/handover", json=body).status_code == 202
-        assert len(second.get_json("/api/handovers")) == 1
+        response = first.http.post("/api/handover", json=body)
+        assert response.status_code == 202
+        # The peer shows it after syncing its reserve file, which can outlast the answer's 2 s.
+        assert len(wait_until(lambda: second.get_json("/api/handovers"))) == 1
+        assert first.get_json("/api/overview")["unreplicated_record_ids"] == [response.json()["id"]]
     wait_until(lambda: first.get_json("/api/overview")["unreplicated_record_ids"] == [])
 
 

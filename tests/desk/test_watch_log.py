@@ -101,3 +101,14 @@ def test_an_outage_is_reported_also_by_a_desk_that_has_lost_its_disk(desk_pair, 
     report = second.get_json("/api/report", **period)
     assert [item["unwatched"] for item in report["region_shares"]] == [0, 1, 0, 0]
     assert (report["site_shares"]["clear"], report["site_shares"]["unrecorded"]) == (0.75, 0)
+
+
+def test_a_report_has_the_peers_recording_up_to_the_request(desk_pair):
+    first, second = desk_pair
+    decisions = [build_decision(region, 1) for region in range(4)]
+    second.link.lost_regions.add(1)
+    for desk in desk_pair:
+        desk.publish(*decisions)
+    time.sleep(0.3)  # The shared snapshot of the statuses lasts 0.2 s.
+    period = {"from": first.get_json("/api/report")["created_at"], "to": time.time()}
+    assert second.get_json("/api/report", **period)["region_shares"][1]["clear"] == 1

@@ -265,7 +265,7 @@ class Desk:
             await asyncio.sleep(INSPECTION_INTERVAL_S / self.clock.speed)
             self.statuses.mark_fetched_regions()
             records = (await self.statuses.read_snapshot()).statuses
-            await self.watch_log.observe_statuses(records, time.time())
+            await self.record_statuses()
             await self.statuses.store_outages()
             for record in records:
                 region, now = record.region, self.clock.get_now()
@@ -341,6 +341,12 @@ class Desk:
         is_exercise = self.announcer.is_exercise(incident.incident)
         is_current = self.is_watched(incident.region)
         return build_marker(incident, self.options.deployment_id, is_exercise, is_current)
+
+    async def record_statuses(self) -> float:
+        """Extend the watch log up to now, and return that Unix time."""
+        statuses, now = (await self.statuses.read_snapshot()).statuses, time.time()
+        await self.watch_log.observe_statuses(statuses, now)
+        return now
 
     def is_watched(self, region: int) -> bool:
         """Return whether a new estimate of `region` would reach this desk."""

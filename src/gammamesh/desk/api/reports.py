@@ -63,6 +63,7 @@ async def export_report_csv(answer: Report) -> Response:
 @router.get("/watch-log", **describe_route(SegmentEnds))
 async def list_watch_segments(desk: ViewerDesk, from_at: float = 0) -> Response:
     """Desks only: (desk, start_at, end_at) of each recording of statuses that this desk holds."""
+    await desk.record_statuses()
     return build_json_response(desk.watch_log.list_end_times(from_at))
 
 

@@ -3,7 +3,6 @@
 import asyncio
 import math
 import statistics
-import time
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Sequence
 from datetime import datetime
@@ -95,8 +94,7 @@ async def build_report(
     desk: Desk, facts: Sequence[IncidentFacts], from_at: float, to_at: float, zone: ZoneInfo
 ) -> PeriodReport:
     """`facts` are of the period's incidents, oldest first. Both its ends may be infinite."""
-    statuses, created_at = (await desk.statuses.read_snapshot()).statuses, time.time()
-    await desk.watch_log.observe_statuses(statuses, created_at)
+    created_at = await desk.record_statuses()
     if from_at == -math.inf:
         opening_times = (item.incident.opened_at for item in facts[:1])
         from_at = min(desk.watch_log.first_at, to_at, created_at, *opening_times)
