@@ -13,13 +13,24 @@ same first-hop relays, the heads.
 - 8 heads are chosen by greedy facility location among the detectors that the most nodes can hear. A head sends each frame to all of them.
 - Only one node answers a head. The plan names the highest rank, and a head leaves a node that leads, because the leader has the least air time.
 - 8 further detectors in range of all nodes are spares. They have links to the nodes, and use them only while their planned head is dead or busy.
+- Subtrees move from a head with over 15 detectors to lighter ones. On 100 `harbor` regions, the five heaviest heads went from 39, 34, 30, 28 and 26 detectors to
+  31, 26, 16, 16 and 16. Before that, the heaviest detector of one region sent 197 B/s without any fault.
 - With `node_link_count = 1` the heads are not shared, since one shared head would be a single point of failure.
 - A tile whose hop diameter exceeds twice `max_hop_count` is divided again. The 4 km fence becomes three regions.
 - Existing regions keep their nodes. `plan --revise --center` moves them.
 
 ## What it costs
 
-@PLANNER@
+`python benchmarks/planner.py --detectors 10000 --seeds 2 --first-seed 4700001`, on 200 regions of each layout. A trial fails 30% of a region's detectors; there are 1,000 a cell.
+
+| Spread, central | `grid` | `harbor` |
+|---|---|---|
+| Mean hops | 1.76, 1.93 | 1.76, 2.03 |
+| Most hops; after a node's death | 2, 3; 3, 3 | 3, 6; 7, 6 |
+| Mean links of a detector | 10.1, 12.4 | 10.3, 12.5 |
+| Trials that cut off a survivor: scattered failures | 1, 0 | 1, 1 |
+| The same for one disc | 26, 30 | 43, 80 |
+| Most survivors that a disc cut off | 1, 4 | 14, 84 |
 
 A disc of failed detectors that covers the center takes the heads with it. That is the price of the design, and `spread_nodes` keeps the
 earlier placement for a site whose center is exposed. These trials fail only detectors; a disaster that size would take central nodes too.
@@ -28,10 +39,15 @@ earlier placement for a site whose center is exposed. These trials fail only det
 
 - **I expected 8 heads to be enough.** When 5 of them died, one survivor ended up with 41 to 54 slots. It can forward about 40 readings a second, so
   its queue stayed at 400 to 500 readings, and over a tenth of the readings of the first 15 s had not arrived 15 s later. With spares, and with a `busy` flag
-  that moves detectors off a relay with 26 slots, no head kept more than 27, and the queue fell.
+  that moves detectors off a relay with 26 slots, no head had more than 27 after 30 s, and the queue fell (2 seeds).
 - **A weight of 5 to 200 on detectors that no head reaches changed nothing.** 73 of 100 `grid` regions have a few corner detectors at 3 hops under
   every weight, because no detector in range of all three nodes reaches them. The heads now do not wait for those.
 - **8 links for each detector were too few by luck alone.** A seeded test of 6,300 survivors lost one whose 8 peers had all failed, which has a chance of
   about 1 in 3 for any topology. The minimum is now 10.
 - **Opening the session with the second parent in advance** did not shorten a re-route, and neither did waiting 1.5 s for a candidate that has
   answered its handshake. With 30% of the detectors dead, the last one had a route after 7 to 12 s in each variant (8 seeds each).
+
+## Not solved
+
+About 2 in 100 `harbor` regions reach a pier through one chain, whose head has 26 or more detectors. At 10% loss it has little room for backfill, and a lost reading
+can wait for over a minute. Splitting such a region, or choosing heads by load and not by distance, should help.

@@ -23,7 +23,24 @@ Stamping, clocks, witnesses, tags, epochs and the replica's requests are unchang
 
 ## Results
 
-@RESULTS@
+`python -m benchmarks.mesh 4 4720000 1 steady`: one region's mesh, with the replicas' ACKs and without their other traffic, on 4 fresh seeds of 120 s. "Before" is
+321fb182, whose frames also had 5 B more of header and MAC. The 10% channel also duplicates and reorders 5% each.
+
+| Layout, loss | Nodes | B a reading | Busiest detector, B/s | Delay p50 / p95 / p99, s |
+|---|---|---|---|---|
+| `grid`, 2% | before | 47.7 | 107 | 0.40 / 0.64 / 3.0 |
+| | spread | 31.4 | 67 | 0.36 / 0.50 / 3.2 |
+| | central | 29.0 | 102 | 0.50 / 1.5 / 1.7 |
+| `grid`, 10% | before | 62.5 | 143 | 0.46 / 4.1 / 9.1 |
+| | spread | 43.4 | 100 | 0.48 / 4.1 / 7.7 |
+| | central | 37.5 | 156 | 0.68 / 2.7 / 5.7 |
+| `harbor`, 2% | before | 47.3 | 121 | 0.40 / 0.64 / 3.2 |
+| | central | 34.4 | 157 | 0.68 / 1.6 / 2.7 |
+| `harbor`, 10% | before | 63.4 | 160 | 0.46 / 4.3 / 9.2 |
+| | central | 44.9 | 191 | 0.86 / 3.2 / 7.0 |
+
+The median is later with central nodes, since a head's frame has 12 readings and not 4. No follower has to forward those readings, though. The `harbor` regions are of
+a site of 2,000 detectors, so many lie on the water. In one of them, at 10% loss, some readings had not arrived 60 s after the run.
 
 ## Where this differs from the model, and why
 
@@ -35,7 +52,7 @@ Stamping, clocks, witnesses, tags, epochs and the replica's requests are unchang
 - **A proof every 18 s, not every 60 s.** The longer cycle would save about 0.35 B a reading. But the chaos test requires every survivor of a relay's death
   to be acknowledged again within 25 s, and the simulations have like limits. The load that the model feared, on the leader, does not arise: a follower sends the proofs.
 - **A longer tag on each count, not a tag on a run of counts.** A run's tag arrives after the forged count is in the log, so it can only report. 8 more bits
-  cost 1.9 B a reading, which is about what the target of 30 B is missed by.
+  cost 1.9 B a reading.
 
 ## What failed, and wrong guesses
 
@@ -45,15 +62,18 @@ Stamping, clocks, witnesses, tags, epochs and the replica's requests are unchang
   so the whole region was 0.2 s late. Those few readings now go with the next round.
 - **Late readings that always waited for the next round** put the 90th percentile on a lossy fence of 7 hops at 6.6 s. They get a frame of their own once they are
   40% of the relay's slots.
+- **A relay that waited up to 0.75 s for a child** was itself too late for its parent. With 0.45 s, that percentile fell from 6.1 to 5.0 s (4 seeds), for 4% more bytes.
+- **Holding the children back for a second at a start** made the start slower. Giving a head's handshakes with its replicas priority did help: the last replica
+  hears all heads after 7 s and not 15, while the last detector stamps about 5 s later.
 - **A replica's NACKs to a shared head** made it repeat whole bursts that the other two replicas had.
 - **Resending the last rounds after any failed route** delivered 3.6% of a 10-minute backlog twice. After a long outage the requests are cheaper.
 - **A restarted relay acknowledged children whose slots it did not know,** and dropped their short frames for ever. It now ignores a peer until that has solicited.
-- **A status without a nonce cancelled the answer to the one before it,** so a head with a wrong clock never began to stamp. Random faults found it in 1 seed of 45.
+- **A status without a nonce cancelled the answer to the one before it,** so a head with a wrong clock never began to stamp. Random faults found it in one of 43 seeds.
 - **A query at the link's bulk priority** overran the gap and delayed a round by 0.3 s. Queries now use the mesh's own gaps.
 
 ## Not solved
 
-- A region whose detectors all start at once stamps after 16 s, and after about 27 s at 10% loss. Each child costs its head about 100 B of handshake. The counts of that time
+- A region whose detectors all start at once stamps after 21 to 25 s, and after about 35 s at 10% loss; 9 in 10 do after 18 and 25 s. Each child costs its head about 100 B of handshake. The counts of that time
   are held and delivered.
 - Each of the three replicas now decodes and checks all 100 readings. The gateways take 3.3 ms of CPU a region-second, against 2.6 ms before, on a loaded machine. A frame has
   only 12 readings, so arrays gain nothing until frames of many regions are decoded together.
