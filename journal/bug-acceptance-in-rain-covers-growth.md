@@ -8,7 +8,9 @@
 
 **Fix.** Each comparison in rain bounds the accepted excess (`LongTermRates.ceilings_cps`). What exceeds the bound is tested, in rain and after it.
 
-**Limit.** While it rains, the errors of the rain responses hide a growth of about the target. In ten hours of rain, growth to 12 cps
-ended `clear` within 2.2 hours of its start on 3 of 3 sites. Growth to 8 cps ended it only with the rain.
+**Second cause.** In ten hours of rain, growth to 8 cps ended `clear` only with the rain. The smoother had learned it as responses of 1.2 to 1.5, which the comparison subtracted,
+and the modeled error of the rain was twice the scatter of the detectors. The comparison now keeps the responses of the last dry time, and lowers that error to the measured one.
+That gave the peak 10 of the 20 nats that a search in rain needs. An accepted circle needs no search, so it is tested by itself, and `clear` ends as the growth reaches 3 cps.
+On 28 sites without a source, through a shower and 90 minutes after it, the time `clear` and the items did not change.
 
-**Test.** `test_an_acceptance_in_rain_covers_no_later_growth` in `tests/engine/test_gradual_sources.py`. The limit is in `tests/known_issues/test_open_gradual.py`.
+**Tests.** `tests/engine/test_gradual_sources.py` and `tests/known_issues/test_open_gradual.py`.

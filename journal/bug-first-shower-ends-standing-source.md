@@ -25,7 +25,6 @@ the `removal` sites 3522000 to 3522449. The synthetic sites are those of `tests/
 - A floor of 2.5 nats fails the test that a removed source leaves the alarm in 20 minutes. On 59 other synthetic sites it left 14 in alarm then, against 5.
 - Not lowering the threshold while the field still rises: 14 of 424. Most wrong ends come after the rise.
 
-A full fix needs a better statistic. The oracle of `source-absence.md`, which knows the field, gains about 2 nats.
+The scene now has [a veto](source-absence.md#the-scene-as-a-second-opinion).
 
-**Tests.** `tests/engine/test_absence.py`, whose seeds 6 and 7 no longer end, so its test of a withdrawn end uses 36 and 38.
-`tests/known_issues/test_open_engine.py` has seed 1130242, and an expected failure.
+**Tests.** `tests/engine/test_absence.py`, and seed 1130242 in `tests/known_issues/test_open_engine.py`.

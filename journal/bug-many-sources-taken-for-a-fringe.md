@@ -34,9 +34,9 @@ region. On 12 sites with sources anywhere 85 m apart, the unlisted of nine of 5 
 **[Fixed later](bug-strong-sources-fitted-as-one.md): a source in a gap between detectors** (`simultaneous` 3310019). Its step lifts too few detectors to start the fit.
 Starting it at every sharp onset found the source, but with 8 to 13 nats, and listed no further source on 60 other sites. That was not kept.
 
-**Still open: a pulsed source.** A 5 cps source that is on for 10 s a minute alarmed on 2 of 6 sites. On three, no pulse came within
+**A pulsed source, since fixed.** A 5 cps source that is on for 10 s a minute alarmed on 2 of 6 sites. On three, no pulse came within
 3 nats of the alarm threshold, and the mean is a quarter of the target. On one, the detector under it was quarantined as `bursting`.
-See `bug-pulses-taken-for-bursts.md`.
+See `pulses.md`.
 
 **Cost.** The fit takes 5% of the CPU time of the `hotspot`, `beside-hotspot`, `strong` and `simultaneous` campaigns, and none without a
 regional step. On 32 fresh seeds of each it added two tracks, neither of them a ghost.

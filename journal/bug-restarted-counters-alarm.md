@@ -1,4 +1,4 @@
-# Adjacent counters that restart with high counts alarm (open)
+# Adjacent counters that restart with high counts alarm (mostly fixed)
 
 **Found by** a user's case: four loggers lose power for 2 minutes, restart at 3 to 7 times their level, and settle in a minute.
 
@@ -7,7 +7,7 @@
 **Cause.** Each further faulty detector cost 4.4 nats, although these had just shared an outage. Their steps were unequal, so they were no
 group, and a burst lasts only 5 s. The cleaning stage dropped the highest rows, and the tail had a faint source's size.
 
-**Attempt.** `experiments/settling_counters.patch` adds a rival to the alarm test: any share of the counters that have just returned from over 20 s without readings
+**First attempt.** `experiments/settling_counters.patch`, last in 52628d7d, added a rival to the alarm test: any share of the counters that have just returned from over 20 s without readings
 has an excess of its own size, which decays with a time constant of 8 to 120 s. A source refutes it by lasting, or by lifting other counters.
 A path must beat it too: without that, the decay passed for a source that drives off in 2 of 10 restarts.
 
@@ -27,6 +27,19 @@ A path must beat it too: without that, the decay passed for a source that drives
 in rain, 9 of 60 that leave within a minute, and 3 of 60 that halve. The slowest decay ties with a steady source for 40 s, and any later fall counts
 for it. A miss is worse than this false alarm. Not tried: no rival in rain or for steps of a source's shape, and a source that may fall too.
 
-**Not covered.** Eight counters that stay doubled for 8 s alarm, as `docs/detection.md` promises.
+**Fix.** The counters that shared the outage are a group with unequal steps (`groups`), so their pattern is the rival, and not their time course.
+A later fall adds at most 4 nats to it. A path gains nothing against it, because a decay looks like a departure.
 
-**Tests.** `tests/engine/test_restarts_and_dips.py`, and the logged case in `tests/known_issues/test_open_engine.py`. Both false alarms are expected failures.
+| Odds of that group, in nats | 4 or 6 counters restart high: alarms of 72 | Target among 4: within 90 s, of 36; median | 10 cps for 26 s among 4 or 9: found of 72 |
+|---|---|---|---|
+| None | 28 | 34; 26 s | 72 |
+| 4, no fall | 0 | 20; 80 s | 54 |
+| 1, no fall | 0 | 33; 34 s | 70 |
+| 0, and the fall | 0 | 34; 36 s | 68 |
+| -2, and the fall | 2 | not run | 35 of 36, among 4 |
+
+These seeds, from 4620000, chose -1.5. Both remaining alarms were marked `may_be_fault`. My first guess, 4 nats, would have repeated the first attempt's losses.
+
+**Open.** In rows of 10 s, the cleaning stage drops the highest rows, and 1 of the test's 10 restarts alarms a minute later. Odds that stop it lose brief sources.
+
+**Tests.** `tests/engine/test_restarts_and_dips.py`. The logged case in `tests/known_issues/test_open_engine.py` is an expected failure.

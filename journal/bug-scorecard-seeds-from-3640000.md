@@ -36,4 +36,7 @@ Two hours later the long-term comparison finds only 0.1 to 0.3 of its excess. It
 **What failed.** Letting that comparison act below half of the excess, at its doubled threshold, once the field is under 10%. It did not end
 the incident, but estimated it again, which added a third violation: a `last_s` long after the removal. It was therefore not run on fresh seeds.
 
+The comparison can now end a source in rain that adds less than the source did. This seed still fails: the odds reach 14 nats only after about 90 minutes, when the rain is still too strong. After 30 minutes
+they are 4 nats. Without that condition, four sheltered detectors ended a standing source on 3 of 4 sites. The test of the time course never finds this end, even if no earlier exclusion is kept.
+
 **Test.** `tests/known_issues/test_campaign_seeds.py`, expected to fail.

@@ -55,6 +55,22 @@ Recorded margins of 400 target sources and 240 groups (3 to 15 detectors, +15% t
 Three guards were each found by a failing test. Eight doubled detectors are no group, or they were quarantined before the rule that makes
 them alarm. A ring that rises by 40% of the group is a distant source. So is a common rise that is faster than rain.
 
+## A better statistic, or other odds
+
+Five counters at +15% still alarmed twice as often as the oracle's. My guess was that the greedy choice of members loses evidence, so I summed over all sets of the k
+detectors nearest to a point. That gave the same trade, and was not kept. The table has recorded margins of 180 target sources and 270 groups of 3, 5 or 7, on 30 sites
+of both ground truths (seeds from 4600000).
+
+| Statistic | Sources within 80 s / 90 s | Their mean delay, cut at 100 s | Groups that alarm |
+|---|---|---|---|
+| Greedy, 6.5 nats | 170 / 173 | 38.0 s | 44 |
+| Greedy, 4.5 nats (chosen) | 170 / 173 | 38.7 s | 17 |
+| Greedy, 2.5 nats | 168 / 173 | 40.0 s | 5 |
+| Greedy, 3 nats lower until 45 s only | 170 / 173 | 38.9 s | 19 |
+| Summed, at three odds | 170 / 173 | 38.1, 38.5, 38.9 s | 54, 33, 16 |
+
+An alarm cannot be withdrawn, but the scene goes on fitting. If it replaces the source by faulty counters, the alarm gets `may_be_fault`. That also covers eight doubled counters.
+
 ## Steps down
 
 A drop of 20 detectors to 20% or 45% was accepted as an obstruction, and their return then passed for eight doubled detectors: 10 alarms

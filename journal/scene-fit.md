@@ -78,6 +78,12 @@ A wrong guess: one solver with dense Jacobians would also fit paths. It was buil
 bins, where information of bins x bins x slots is too slow, so [paths](moving-sources.md) are a block with its own steps. They share the flux
 model and the priors, and reach this fit as a mean and a variance.
 
+## Rain and shared faults
+
+The scene did not take over the rivals of a lone source. It has a veto on [ends in rain](source-absence.md#the-scene-as-a-second-opinion), and marks the alarms that a fault fits better.
+As the only test of an end it was the weaker one, and a fuller statistic for groups [gained nothing](counter-groups.md#a-better-statistic-or-other-odds). So `rivals`, `groups`, `dry_comparison`
+and `absence` stay. Replacing the classifier's alarm test was not attempted.
+
 ## Open
 
 * A detector's scatter is normal in the fit and skewed in truth. A lognormal term would allow lower thresholds beside uneven sources.

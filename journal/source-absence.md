@@ -51,6 +51,21 @@ after 28 minutes, and the runs of the others ended first. An ended incident was 
 - **Skipping the test where the smoother's step excludes an end.** That statistic reached 23 nats against true ends, so no safe cut saves much.
   The test takes 2.5% of the engine's time in `weather-delay`.
 
+## The scene as a second opinion
+
+At the side of a strong shower this test gave up to 18 nats for the end of a source that stayed, because it takes the fitted field as exact. The scene fits the field and the
+source together, and gave -1 there. Alone it is the weaker and noisier statistic, so it only has a veto. Both were recorded every 128 s, with ends disabled, for sources that add at most
+7 cps and arrive up to 400 s before a first shower (24 sites, seeds from 4600000, which also chose the rule).
+
+| Rule | Standing sources ended, of 74 | Of 54 removed ones, those that end later |
+|---|---|---|
+| This test alone | 5 | |
+| No truncation | 2 | 3 or more, one of them never |
+| The scene must agree (chosen) | 1 | None among the 8 slowest |
+
+The remaining one ends once its arrival has left the scene's window. The price is `tests/engine/test_absence.py` seed 6: 20 minutes after its removal the odds are 1 to 2 nats, like those
+of the standing source of seed 36. No rule can pass both, so it stays in alarm, and ends after 41 minutes.
+
 ## A removal that passed for an obstruction
 
 `removal` 1000019 was no matter of weak evidence. A sharp change is tested without the bin that holds it, and the obstruction with it: 113 nats

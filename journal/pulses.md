@@ -1,4 +1,4 @@
-# A pulsed source stayed unlisted under `clear` (partly fixed)
+# Pulsed sources, and periodic interference
 
 **Found by** the independent tester of the engine.
 
@@ -34,7 +34,28 @@ cranes, traffic, rain, gaps or one visit, two got an item. An hour after the las
 An independent tester of the engine made items with trucks that shade a gate periodically. Requiring pulses to exceed the long-term rates
 did not remove them, since the calibration included those shadows, and was not kept. Shadows that began after it made no item on 66 sites.
 
-**Open.** The item does not alarm, and the sites in the last column are missed. Periodic shadows that the calibration includes, and periodic
-[interference in up to four adjacent counters](bug-periodic-interference.md), can still make an item.
+## From an item to an alarm
 
-**Tests.** `tests/engine/test_pulses.py`. The open case is in `tests/engine/test_open_misses.py`.
+The item never alarmed, and its test had no full rival. Three or four adjacent counters that each gain 5 to 10 cps for 10 s a minute made an item on 44 of 72
+sites, and an alarm on 5. Now the classifier tests the difference between the phases like a step (`pulses`), and its scores add up over the comparisons.
+
+| Choice | Reason |
+|---|---|
+| A group costs no more than one counter | Interference travels along a cable. |
+| Only a uniform field is marginalized | With the rain's patterns, the group's statistic was relative to another null than the source's, and three counters at +10 cps led by +5 nats for a source instead of -4. |
+| The choice of the seconds is charged | 9.6 nats for a period, phase and duty cycle, and 6.2 for each irregular pulse. The search's own threshold could then fall from 31 to 23 nats. |
+| A shadow must be beaten with the long-term rates | Its shape alone trails a source's by 1 to 3 nats even when it is true. A source also raises the mean, and a shadow does not. |
+| The alarm is of a source that has left | The change test would end a standing track between two pulses. The item says that the pulses go on. |
+| A group that rose in the last 30 minutes loses its odds for 32 s | Single pulses of interference passed as a source by chance. |
+
+| Seeds from 4620000, 30 minutes of pulses (interference: 20) | Sites | Alarm | `possible_source` item | `clear` at the end |
+|---|---|---|---|---|
+| 5 cps, 10 s a minute | 20 | 20 | 20 | 0 |
+| 3.5 cps, 10 s a minute | 20 | 18 | 19 | 1 |
+| 5 cps, 10 s every 30 to 90 s | 20 | 17 | 18 | 2 |
+| Interference in 3 or 4 counters | 42 | 1 | 2 | 24 |
+| Periodic shadows that the calibration includes | 16 | 0 | 2 | 15 |
+
+The median alarm came after 435 s, at the first comparison. One alarm of a true irregular source was marked `may_be_fault`.
+
+**Tests.** `tests/engine/test_pulses.py`, `tests/engine/internals/test_pulses.py`.
