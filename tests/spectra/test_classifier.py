@@ -66,6 +66,13 @@ def test_masked_threat_is_not_called_harmless_at_any_look(threat, mask):
         assert not result.source_class.is_harmless
 
 
+def test_excess_that_may_be_rain_is_not_harmless_since_it_can_hide_any_weak_threat():
+    for threat in ("U-235", "steel"), ("Pu-239", "steel"), ("Cs-137", "steel"):
+        result = identify_spectrum(*measure({("rain", "none"): 30, threat: 2}, 600))
+        assert not result.source_class.is_harmless
+    assert identify_spectrum(*measure({("Ra-226", "none"): 300}, 60)).source_class == "norm"
+
+
 def test_nuclide_outside_the_library_is_not_called_harmless():
     sources = [source for source in SOURCES if source.name not in ("Cs-137", "Co-60", "Ir-192")]
     templates = build_templates(BIN_EDGES_KEV, sources)

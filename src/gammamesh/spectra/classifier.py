@@ -41,6 +41,8 @@ boundary of a group sequential test, so that early looks spend little of the err
 """
 RADON_MASKING_RATIO = 2.0
 """Rain brings radon's progeny unasked, and in any amount."""
+MIN_RAIN_SHARE, MAX_RAIN_RATIO = 0.4, 1.5
+"""Of the excess, and over the background. No shower adds more."""
 MIN_HARMLESS_FIT, MIN_FIT = 1e-3, 1e-12
 """P-values of the fit test."""
 MIN_HARMLESS_ENERGY_KEV, MIN_HIGH_ENERGY_SHARE = 100.0, 0.1
@@ -55,6 +57,7 @@ REASONS = {
     "no_excess": "The spectrum does not differ from the background by enough.",
     "ambiguous": "More than one class fits. A longer or closer measurement may decide.",
     "masking": "It looks harmless, but too few counts exclude a weaker threat beside it.",
+    "rain": "It looks like radium, but so does rain, which can hide a far weaker threat.",
     "poor_fit": "No source of the library fits, nor any two. Check the energy calibration.",
     "low_energy": "The excess lies under 100 keV, where shields make nuclides look alike.",
     "no_background": "It looks harmless, but a background is needed to exclude a weaker threat.",
@@ -74,9 +77,15 @@ class Posterior(NamedTuple):
 
 
 def identify_spectrum(
-    spectrum: Spectrum, background: Spectrum | None, templates: Templates | None = None
+    spectrum: Spectrum,
+    background: Spectrum | None,
+    templates: Templates | None = None,
+    may_be_rain: bool = True,
 ) -> Identification:
-    """Takes a second or two for the first spectrum with given bins, and then about 50 ms."""
+    """Takes two seconds for the first spectrum with given bins, and then about 0.15 s.
+
+    Without `may_be_rain`, the caller checks that most of the excess is from a point source.
+    """
     templates = templates or _get_templates(tuple(_select_edges(spectrum, background)))
     observation = build_observation(spectrum, background, templates.edges_kev)
     posterior = _compute_robust_posterior(observation, templates)
@@ -104,6 +113,7 @@ def identify_spectrum(
         "no_background": is_harmless and background is None,
         "short_range": is_harmless and templates.edges_kev[-1] < MIN_HARMLESS_RANGE_KEV,
         "neutrons": is_harmless and _has_neutron_excess(spectrum, background),
+        "rain": is_harmless and may_be_rain and _is_mostly_rain(posterior, observation),
         "masking": is_harmless and harmless_share < MIN_SIDE_PROBABILITY * suspicious_total,
     }
     reason = next((reason for reason, applies in doubts.items() if applies), "identified")
@@ -264,8 +274,18 @@ def _get_prior(sources: list[Source]) -> float:
 def _get_masking_weight(sources: list[Source], weight: float) -> float:
     if len(sources) < 2 or _classify_mixture(sources).is_harmless:
         return 1.0
-    has_radon = any("radon progeny" in source.activities for source in sources)
+    has_radon = any(source.has_radon for source in sources)
     return RADON_MASKING_RATIO * weight if has_radon else weight
+
+
+def _is_mostly_rain(posterior: Posterior, observation: Observation) -> bool:
+    radon_counts = [
+        sum(count for source, count in zip(sources, counts, strict=True) if source.has_radon)
+        for sources, counts in zip(posterior.sources, posterior.source_counts, strict=True)
+    ]
+    count = posterior.probabilities @ radon_counts
+    excess = posterior.probabilities @ posterior.signals.sum(axis=1)
+    return bool(MIN_RAIN_SHARE * excess < count < MAX_RAIN_RATIO * observation.background.sum())
 
 
 def _list_candidates(posterior: Posterior) -> list[Candidate]:

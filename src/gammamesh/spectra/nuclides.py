@@ -126,6 +126,10 @@ class Source(NamedTuple):
     metal_g_cm2: int = 0
     metal: Literal["uranium", "tungsten"] = "uranium"
 
+    @property
+    def has_radon(self) -> bool:
+        return "radon progeny" in self.activities
+
     def compute_emission(self) -> FloatArray:
         parts = [activity * _compute_emission(name) for name, activity in self.activities.items()]
         return np.asarray(np.sum(parts, axis=0), np.float64)

@@ -41,6 +41,7 @@ def classify_samples(samples: Sequence[Sample], strength_high_cps: float) -> Ide
     result = identify_spectrum(
         Spectrum(counts, BIN_EDGES_KEV, time_s),
         Spectrum(scales @ backgrounds / scale, BIN_EDGES_KEV, time_s / scale),
+        may_be_rain=False,
     )
     exposure = sum(
         item.window.max_exposure * item.foreground.live_time_s / item.window.duration_s
