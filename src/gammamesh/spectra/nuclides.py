@@ -167,8 +167,8 @@ REACTOR_PLUTONIUM = {"Pu-239": 1, "Am-241": 2.5, "U-237": 2e-3, "Pu-238": 4, "fi
 
 SOURCES = [
     *_list_nuclides(SourceClass.MEDICAL, 10, "Tc-99m F-18 I-131"),
-    *_list_nuclides(SourceClass.MEDICAL, 2, "Tl-201 Lu-177 Ga-67 In-111 I-123"),
-    *_list_nuclides(SourceClass.MEDICAL, 0.3, "Mo-99 Xe-133 Sm-153 Ra-223"),
+    *_list_nuclides(SourceClass.MEDICAL, 0.6, "Tl-201 Lu-177 Ga-67 In-111 I-123"),
+    *_list_nuclides(SourceClass.MEDICAL, 0.1, "Mo-99 Xe-133 Sm-153 Ra-223"),
     Source("K-40", SourceClass.NORM, 10, {"K-40": 1}),
     Source("Ra-226", SourceClass.NORM, 6, RADIUM),
     Source("Th-232", SourceClass.NORM, 4, THORIUM),
@@ -213,10 +213,10 @@ SOURCES = [
     ),
 ]
 CLASS_PRIORS = {
-    SourceClass.NORM: 0.3,
-    SourceClass.MEDICAL: 0.3,
-    SourceClass.UNKNOWN: 0.015,
-    SourceClass.INDUSTRIAL: 0.255,
-    SourceClass.SPECIAL: 0.13,
+    SourceClass.NORM: 0.31,
+    SourceClass.MEDICAL: 0.25,
+    SourceClass.UNKNOWN: 0.02,
+    SourceClass.INDUSTRIAL: 0.27,
+    SourceClass.SPECIAL: 0.15,
 }
 """Threats are far rarer than this, but missing one costs far more than a wrong suspicion."""
