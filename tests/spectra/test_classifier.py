@@ -70,7 +70,10 @@ def test_excess_that_may_be_rain_is_not_harmless_since_it_can_hide_any_weak_thre
     for threat in ("U-235", "steel"), ("Pu-239", "steel"), ("Cs-137", "steel"):
         result = identify_spectrum(*measure({("rain", "none"): 30, threat: 2}, 600))
         assert not result.source_class.is_harmless
-    assert identify_spectrum(*measure({("Ra-226", "none"): 100}, 20)).source_class == "norm"
+    shower = measure({("rain", "none"): 20}, 300)
+    assert identify_spectrum(*shower).reason == "rain"
+    assert identify_spectrum(*shower, may_be_rain=False).source_class == "norm"
+    assert identify_spectrum(*measure({("Ra-226", "cargo"): 100}, 60)).source_class == "norm"
 
 
 def test_nuclide_outside_the_library_is_not_called_harmless():
