@@ -87,6 +87,19 @@ def test_an_empty_replica_gets_decisions_then_cited_then_newest_segments(loss_fr
     assert count_bytes_from(network, 0) < 0.1 * count_bytes_from(network, 1)
 
 
+def test_a_segment_waits_until_the_replica_has_applied_its_last_entry():
+    databases = create_databases()
+    history = History(*databases[:2], slot_count=4, segment_entry_count=64)
+    history.append_seconds(40)
+    history.install_snapshot(databases[2])
+    history.append_seconds(30)
+    network, stations = start_stations(databases)
+    for applied_index, expected in ((63, []), (64, history.list_readings(1, 64))):
+        stations[2].repair.applied_index = applied_index
+        network.run_for(100)
+        assert read_archived_readings(databases[2].get_store(0), 1, 64) == expected
+
+
 def test_repair_uses_the_leader_slowly_while_the_other_follower_is_down():
     databases = create_databases()
     history = History(databases[0], slot_count=40)

@@ -121,7 +121,9 @@ def kill_followers(run):
 
 def confirm_without_a_quorum(monkeypatch):
     def answer_at_once(reporter, peer, poll, now):
-        reporter._send_report(peer, poll.poll_id, now)
+        reporter._sessions[peer].last_poll_id = poll.poll_id
+        reporter._sessions[peer].last_poll_at = now
+        reporter._confirm_poll(peer, poll.poll_id, now)
 
     monkeypatch.setattr(DeskReporter, "_receive_poll", answer_at_once)
 

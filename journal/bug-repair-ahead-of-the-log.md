@@ -1,0 +1,10 @@
+# A repaired archive ran ahead of its replica's log
+
+**Symptom.** Seed 456 of `simulate` failed at 9fe9ffb1: an archive held 30 readings that its replica had not applied.
+
+**Cause.** The replica had installed a snapshot at entry 70, and asked a peer for entries 65 to 70. The peer sent its whole segment, through entry 128, while the slow replica had applied
+only 123. The readings were committed and right, but a read could return readings that the replica's own decisions did not count yet.
+
+**Fix.** A replica discards a segment that ends after its applied entry, and asks again a minute later. Cutting the segment would also work, but needs a second encoder for a rare case.
+
+**Test.** `tests/region/test_repair.py`.
