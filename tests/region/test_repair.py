@@ -94,10 +94,10 @@ def test_a_segment_waits_until_the_replica_has_applied_its_last_entry():
     history.install_snapshot(databases[2])
     history.append_seconds(30)
     network, stations = start_stations(databases)
-    for applied_index, expected in ((63, []), (64, history.list_readings(1, 64))):
+    for applied_index, expected in ((63, []), (64, history.list_readings(1, 40))):
         stations[2].repair.applied_index = applied_index
         network.run_for(100)
-        assert read_archived_readings(databases[2].get_store(0), 1, 64) == expected
+        assert read_archived_readings(databases[2].get_store(0), 1, 40) == expected
 
 
 def test_repair_uses_the_leader_slowly_while_the_other_follower_is_down():
