@@ -1,13 +1,13 @@
 # One transmitter for each node: the first results
 
 `shared_transmitter` runs end to end, in simulation and live. It is not the default, because it misses recovery limits. All runs shared a busy machine, and the samples are small.
-"Before" is the state just ahead of a0958b93, which broadcasts entries and the halo.
+"Draft" means an earlier version of a0958b93, which broadcasts entries and the halo.
 
 ## Live
 
 `main_job.py --detectors 2000 --sources 12 --nodes 6 --duration-s 240 --seed 4650100 --capture`, at 2% loss without faults, one run each. Both found all 12 sources within 90 s.
 
-| | fbafdb3 | One transmitter (before) | Target |
+| | fbafdb3 | One transmitter (draft) | Target |
 |---|---|---|---|
 | Busiest node's mean, B/s | 903 (simulated, 900 detectors, 8 seeds from 4650000) | 171 | 150 |
 | Bytes a reading, whole run with its start | 67.0 | 41.6 | |
@@ -19,7 +19,7 @@ No transmitter exceeded its rate in the capture. A profile puts 12% of a node's 
 
 ## Simulated
 
-With 900 detectors (before, seed 4650001), the middle region's leader sent 105 B/s at 2% loss, the follower with the halo 166, and the heads' parent 107. A reading cost 32.6 B.
+With 900 detectors (draft, seed 4650001), the middle region's leader sent 105 B/s at 2% loss, the follower with the halo 166, and the heads' parent 107. A reading cost 32.6 B.
 At 10% loss all three sent 192 to 199 B/s, a reading cost 41.5 B, and over 1% of the readings were still uncommitted after 20 s. Headers and tags are 45 to 60 B/s of each node's load.
 
 Scenarios at ee71f312, seeds 4652000 and 4652001. Each cell has the median and the maximum.
@@ -40,7 +40,7 @@ Scenarios at ee71f312, seeds 4652000 and 4652001. Each cell has the median and t
 | `hotspot` | All acknowledged | Not within 600 s |
 
 The outage, disk, `hour-away`, `steady` and `leader-failure-20` scenarios, `chaos`, a capture with faults and `benchmarks/radio_targets.py` have not run with the setting.
-Of 50 random seeds from 4651000 (before), 49 passed. The other stalled with the symptom of [this bug](bug-acknowledged-entry-never-resent.md), and was not replayed after the fix.
+Of 50 random seeds from 4651000 (draft), 49 passed. The other stalled with the symptom of [this bug](bug-acknowledged-entry-never-resent.md), and was not replayed after the fix.
 
 ## What the traces suggest
 
