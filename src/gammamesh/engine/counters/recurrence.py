@@ -133,10 +133,14 @@ def mark_noisy_groups(
             is_dip = np.zeros((len(members), len(values)), np.bool_)
             for index, member in enumerate(members):
                 series, marks = values[:, member].copy(), dip_codes[:, member].copy()
-                rows, depths = find_valleys(series, marks, levels[member], dispersion, first, end)
-                for number, row in enumerate(rows):
+                level = levels[member]
+                floor = level - GROUP_VALLEY_SIGMAS * math.sqrt(dispersion * level)
+                # Beside a source's rows, the background itself passes for a valley.
+                for row in find_valleys(series, marks, level, dispersion, first, end)[0]:
                     is_alone = (values[row][ring] >= levels[ring]).any()
-                    is_dip[index, row] = is_alone and depths[number] > GROUP_VALLEY_SIGMAS
+                    rise = compute_ratio(series[row - 1 : row + 2].max(), series[row]) / dispersion
+                    is_deep = series[row] < floor and rise > GROUP_VALLEY_SIGMAS**2
+                    is_dip[index, row] = is_alone and is_deep
             row_count, member_count = (is_dip.sum(axis=0) > 0).sum(), (is_dip.sum(axis=1) > 0).sum()
             for member in members[: len(members) * (min(row_count, member_count) > 1)]:
                 for row in range(first, end):
