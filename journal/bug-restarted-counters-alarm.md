@@ -38,7 +38,7 @@ A later fall adds at most 4 nats to it. A path gains nothing against it, because
 | 0, and the fall | 0 | 34; 36 s | 68 |
 | -2, and the fall | 2 | not run | 35 of 36, among 4 |
 
-These seeds, from 4620000, chose -1.5. Both remaining alarms were marked `may_be_fault`. My first guess, 4 nats, would have repeated the first attempt's losses.
+These seeds, from 4620000, chose -1.5. My first guess, 4 nats, would have repeated the first attempt's losses.
 
 **Open.** In rows of 10 s, the cleaning stage drops the highest rows, and 1 of the test's 10 restarts alarms a minute later. Odds that stop it lose brief sources.
 

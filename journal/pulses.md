@@ -56,6 +56,6 @@ sites, and an alarm on 5. Now the classifier tests the difference between the ph
 | Interference in 3 or 4 counters | 42 | 1 | 2 | 24 |
 | Periodic shadows that the calibration includes | 16 | 0 | 2 | 15 |
 
-The median alarm came after 435 s, at the first comparison. One alarm of a true irregular source was marked `may_be_fault`.
+The median alarm came after 435 s, at the first comparison.
 
 **Tests.** `tests/engine/test_pulses.py`, `tests/engine/internals/test_pulses.py`.

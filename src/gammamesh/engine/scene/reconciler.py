@@ -282,6 +282,7 @@ class Reconciler:
         if is_trusted:
             changes += [self._update_track(result, key, track, fit) for key, track in kept.items()]
             self._list_suspects(result)
+            self._mark_refuted_tracks(result)
         return any(changes), search.peak_sigmas > URGENT_SIGMAS
 
     def _search_scene(
@@ -397,10 +398,20 @@ class Reconciler:
         rival = _find_faulty_counters(result, track)
         if rival and causes and self._quarantine_rival(result, rival, track):
             return True
-        if rival:
-            track.refuted_s = self._state.time_s
         self._state.scene.declined_keys.append(get_key(track))
         return False
+
+    def _mark_refuted_tracks(self, result: SceneFit) -> None:
+        """Record each declined track that faulty counters explain by a wide margin.
+
+        A fault's prior alone declines a source that only one detector sees well.
+        """
+        state = self._state
+        for track in state.tracks:
+            if get_key(track) in state.scene.declined_keys:
+                rival = _find_faulty_counters(result, track)
+                if rival and rival.margin_nats >= PARAMETERS.change_nats:
+                    track.refuted_s = state.time_s
 
     def _quarantine_rival(self, result: SceneFit, rival: Component, track: Track) -> bool:
         """Replace `track` by the faulty counters `rival`, if it is unlisted. Return whether so."""
