@@ -1,5 +1,6 @@
 """Keeps a replica's clock in step with its peers and its log."""
 
+import math
 from collections.abc import Callable
 
 from gammamesh.consensus.node import RaftNode
@@ -30,6 +31,7 @@ class Timekeeper:
     ) -> None:
         self.clock = ReplicaClock(len(peer_addresses) + 1, read_clock, now)
         self.exchange = ClockExchange(peer_addresses, radio, self.clock, read_clock)
+        self.has_all_desk_times = False
         self._raft = raft
         self._state = state
         self._appender = appender
@@ -68,7 +70,11 @@ class Timekeeper:
     def _prepare_start(self, now: float) -> bool:
         """Pass the detectors' time to the clock. Return whether the leader may start a time."""
         raft, ledger, mesh_time = self._raft, self._state.ledger, self._gateway.get_mesh_time(now)
-        has_witnesses = self._gateway.has_solicitation and self.clock.desk_time is not None
+        desk_time = self.clock.desk_time
+        has_witnesses = self._gateway.has_solicitation and desk_time is not None
+        if desk_time is not None and mesh_time is None and ledger.time_s >= 0:
+            # A desk that has restarted too may answer before one that has kept the log time.
+            has_witnesses &= self.has_all_desk_times or desk_time.log_offset_s > -math.inf
         if not has_witnesses and now - self._started_at < WITNESS_TIMEOUT_S:
             return False
         if mesh_time is None:

@@ -18,6 +18,7 @@ from gammamesh.evaluation.history.files import History
 from gammamesh.evaluation.history.tables import Stamps
 from gammamesh.evaluation.simulation import cluster as cluster_module
 from gammamesh.evaluation.simulation.site import START_S, SiteSpec
+from gammamesh.model.decision import Verdict
 from gammamesh.simulator.control import LinkCut
 from gammamesh.simulator.ground_truth.scenario import Scenario, SourceTruth
 
@@ -68,6 +69,14 @@ class SimulatedRun:
                     desk.link.request_confirmation(0, desk.now, callback)
                     desk.host.wake(desk.link, desk.now)
                     desk.wake()
+
+    def run_until_acknowledgement(self, timeout_s):
+        rows = self.cluster.checker.rows
+        first_index = len(rows)
+        for _ in range(timeout_s):
+            self.run_for(1)
+            if any(is_ack for is_ack, *_ in rows[first_index:]):
+                return
 
     def add_source(self, strength_cps, duration_s=None):
         """Plant a source in a covered cell, 10 m from the middle detector."""
@@ -159,6 +168,9 @@ class SimulatedRun:
     def _record_status(self, desk, is_confirmed, start_s, status):
         mirror = self.cluster.desks[desk].decisions[0]
         decision = mirror[status.sequence - 1][1] if status.sequence else None
+        limit_cps = status.excluded_strength_cps
+        if status.verdict is Verdict.CLEAR:  # As in the API, it has its decision's limit.
+            limit_cps = decision.excluded_strength_cps or limit_cps
         record = events.Status(
             0,
             status.verdict.value,
@@ -170,7 +182,7 @@ class SimulatedRun:
             [source.incident for source in decision.sources] if decision else [],
             None if status.leader_rank is None else self.nodes[status.leader_rank].name,
             status.cause and status.cause.value,
-            status.excluded_strength_cps,
+            limit_cps,
         )
         read = self._describe_read("confirm" if is_confirmed else "status", desk, start_s)
         self._events.append(events.StatusRead([record], is_confirmed, **read))

@@ -26,12 +26,13 @@ def wait_until_clear(run):
 
 
 def lose_power_with_slow_disks(run):
-    """Once for each second of a write: at some, no acknowledgement is ahead of the disks."""
+    """Six times, each just after an acknowledgement, since those are many seconds apart."""
     run.run_for(15)
     for duration_s in range(23, 29):
         for node in run.nodes:
             node.fsync_ticks = 6 * TICKS_PER_S
         run.run_for(duration_s)
+        run.run_until_acknowledgement(timeout_s=30)
         with run.kill_nodes(*run.nodes):
             run.run_for(5)
             for node in run.nodes:
