@@ -72,6 +72,9 @@ on a campaign.
 | Tracks within 0.7 spacings merge | Two sources 22 m apart, which first seemed 30 m apart, were added and merged twice. | Two that the scene holds merge within 0.4. |
 | Only standing tracks seed the scene | From a checkpoint of 0.4.0, a stay that had ended was fitted as a standing source under a shadow, and listed again under its closed id. | Stays that the scene has not seen are seeded with their end. |
 | A key stays on its component | A fit dragged a parked cargo's component 70 m onto a threat, and the id followed (`beside-mover` 4550080). | After a search, it returns to the source at its track. |
+| Any group that beats an unlisted track is quarantined | Three sources in a sparse yard passed for 12 counters, the largest group, whose quarantine hid them (`simultaneous` 3622004). | The largest group is never quarantined. |
+| A source of any strength is added | The ring around a source in a container gave a second one of 1.0 cps (`false-clear` 2000559). | It needs half of the target strength. |
+| Each fit counts as one | Forty visits in 12 minutes took over 400 s, most of it in fits of 20 components. | A fit counts once for every 4 components. |
 | A suspicion needs an exclusion | One from the misfit of a source's first estimates lasted as long as that source, and 10 minutes more. | It ends once its evidence has lapsed, if a standing source arrived there in its seconds. |
 
 A wrong guess: one solver with dense Jacobians would also fit paths. It was built and tested, but a path has about 130 parameters on short
@@ -86,6 +89,8 @@ and `absence` stay. Replacing the classifier's alarm test was not attempted.
 
 ## Open
 
+* A track that was fitted to several sources passes its id to one of them, and the nearest may be found later under another. In `simultaneous` 3622004 that counts as
+  a second id. The earlier engine moved the id in the same way, and passed only because it never listed that source. Merging the id into a new one changed nothing.
 * A detector's scatter is normal in the fit and skewed in truth. A lognormal term would allow lower thresholds beside uneven sources.
 * Beyond revisions, the profile is flat: a fit of two components takes about 1 ms, most of it in small NumPy calls.
 * A source from before the verified time is background, so the scene only reports its rises.

@@ -39,7 +39,7 @@ FAILING_SEEDS = {
     "standing": "2000017 2000038",
     "false-alarm": "2000005 2000012 2000019 3000186 3601064 3601098",
     "false-clear": "2000049 2000445 2000511 2001261",
-    "simultaneous": "3640012 3640075 3640108",
+    "simultaneous": "3622004",
     "moving": "3622001",
     "removal": "3640012",
     "container": "3532000",
@@ -67,6 +67,12 @@ def test_seed_has_no_violation(kind, seed):
     assert [violation.metric for violation in findings.violations] == []
     not_clear_s, dry_s = findings.tallies.get("dry time not clear", (0, 0))
     assert kind != "false-alarm" or not_clear_s <= MAX_NOT_CLEAR_SHARE * dry_s
+
+
+def test_three_sources_that_pass_for_a_faulty_group_are_listed():
+    """The seed fails only because one of them had first shared an incident with the others."""
+    findings = run_seed("simultaneous", "composed", SiteLayout("harbor"), 3622004)[0].findings
+    assert {item.metric for item in findings.violations} <= {"second id of a standing source"}
 
 
 @pytest.mark.timeout(3000)

@@ -26,6 +26,9 @@ from gammamesh.engine.yards import Yards
 MIN_AGE_S = 8
 """[tuned] A younger source may be a burst, or the start of a passage."""
 
+MIN_STRENGTH_SHARE = 0.5
+"""[tuned] Of a target source. A weaker one may be the misfit of another, so it stays a suspect."""
+
 RECENT_S = 60
 """[tuned] A source is present if the counts exclude that it left before the last this long."""
 
@@ -63,6 +66,9 @@ class Confirmation:
         margin_nats = thresholds.get_alarm(age_s, is_wet=bool(is_wet)) - thresholds.alarm
         margin_nats += HYSTERESIS_NATS * (len(source.changes) > 1)
         if source.due_s <= axis.end_s or source.margin_nats < margin_nats or age_s < MIN_AGE_S:
+            return False
+        faint_cps = window.priors[Kind.SOURCE].levels[0][1]
+        if math.exp(source.log_levels[-1]) < MIN_STRENGTH_SHARE * faint_cps:
             return False
         spacing_m = self._geometry.spacing_m
         if any(

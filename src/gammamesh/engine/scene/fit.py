@@ -17,6 +17,9 @@ from gammamesh.engine.scene.window import Window
 CONVERGED_NATS, CONVERGED_SHARE = 0.1, 0.08
 """[tuned] A fit ends once a step gains less, or is expected to and changes no scale by more."""
 
+COMPONENTS_PER_FIT = 4
+"""[spec] A fit of more components counts as several, in proportion to its cost."""
+
 MIN_DAMPING = 0.2
 """[tuned] Each step that loses halves the damping, and a fit ends below this."""
 
@@ -38,7 +41,7 @@ class SceneFit:
         self, window: Window, scene: Sequence[Component], removed: Sequence[Component] = ()
     ) -> None:
         offer_pause()
-        window.work.fit_count += 1
+        window.work.fit_count += max(len(scene) / COMPONENTS_PER_FIT, 1)
         self.window, self.scene = window, list(scene)
         parts = [component.linearize(window) for component in scene]
         profiles = np.vstack([window.profiles, *(part.profiles for part in parts)])

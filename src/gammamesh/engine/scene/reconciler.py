@@ -34,7 +34,7 @@ from gammamesh.engine.scene.estimates import (
 )
 from gammamesh.engine.scene.fit import SceneFit
 from gammamesh.engine.scene.priors import ABSENT, Kind
-from gammamesh.engine.scene.proposals import NEIGHBOR_SPACINGS
+from gammamesh.engine.scene.proposals import GROUP_SIZES, NEIGHBOR_SPACINGS
 from gammamesh.engine.scene.search import (
     HYSTERESIS_NATS,
     ITERATION_COUNT,
@@ -104,7 +104,7 @@ class Reconciler:
         self._confirmation = Confirmation(tables.geometry, tables.thresholds, self._state, tracker)
         self._reviewed: object = None
         self.suspects: list[Component] = []
-        self.fit_count = 0
+        self.fit_count = 0.0
 
     @property
     def due_s(self) -> int:
@@ -417,6 +417,8 @@ class Reconciler:
         """Replace `track` by the faulty counters `rival`, if it is unlisted. Return whether so."""
         level = math.exp(rival.log_levels[-1])
         if self._registry.get_incident(track).id is not None or level >= DOUBLED_SHARE:
+            return False
+        if len(rival.members) == GROUP_SIZES.max():  # the step may be wider than any group
             return False
         self._tracker.discard(track)
         for member in rival.members:

@@ -65,7 +65,7 @@ class Readings(NamedTuple):
 class Work:
     """The fits of a window and of its copies."""
 
-    fit_count: int = 0
+    fit_count: float = 0.0
 
 
 class Window:
