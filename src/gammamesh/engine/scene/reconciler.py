@@ -141,6 +141,8 @@ class Reconciler:
     def measure_end_odds(self, track: Track, fit: Fit) -> float | None:
         """Return the odds that the source of `track` has left, or None if the scene cannot tell."""
         tracks, key = list_tracks(self._state), get_key(track)
+        if key in self._state.scene.declined_keys and track.is_external:
+            return math.inf  # no test of this engine has ever found it
         if key not in tracks or self._count_spare_fits() <= 0:
             return None
         result = self._search_scene(tracks, fit)[1]
