@@ -6,6 +6,7 @@ import sys
 
 import pytest
 
+from gammamesh.consensus.limits import SizeLimits
 from gammamesh.consensus.node import RaftNode
 from gammamesh.consensus.peers import Outbox
 from gammamesh.desk.link import status as link_status
@@ -16,6 +17,7 @@ from gammamesh.evaluation.simulation.site import SiteSpec
 from gammamesh.model.config.radio import RadioConfig
 from gammamesh.model.decision import Verdict
 from gammamesh.region.replica import Replica
+from gammamesh.region.store import SEGMENT_ENTRY_COUNT
 
 
 def start_small_cluster() -> Cluster:
@@ -118,6 +120,21 @@ def test_a_node_replacement_never_forks_the_log(seed):
     result = run_seed(seed, can_omit=False, can_charge=False)
     assert any("replace node" in event for event in result.events)
     assert result.failure is None, result.failure
+
+
+def test_a_follower_that_lags_at_a_checkpoint_gets_entries_and_no_snapshot():
+    limits = SizeLimits(tail_bytes=0)
+    cluster = Cluster(SiteSpec(9, 9), 0, RadioConfig(loss_fraction=0), limits)
+    entries = cluster.checker.regions[0].entries
+    cluster.run_until(lambda: len(entries) >= SEGMENT_ENTRY_COUNT - 1, 400)
+    leader = cluster.find_leader(0)
+    follower = next(node for node in cluster.nodes[0] if node is not leader)
+    cluster.cut_links([leader.address], [follower.address], is_one_way=True)
+    cluster.run_for(2.5)
+    cluster.environment.cut_links.clear()
+    cluster.run_for(20)
+    assert follower.replica.applied_position.log_index > SEGMENT_ENTRY_COUNT + 15
+    assert not any(follower.get_archive_gaps())
 
 
 def test_a_wrong_stamp_is_caught(monkeypatch):
