@@ -43,3 +43,5 @@ These seeds, from 4620000, chose -1.5. My first guess, 4 nats, would have repeat
 **Open.** In rows of 10 s, the cleaning stage drops the highest rows, and 1 of the test's 10 restarts alarms a minute later. Odds that stop it lose brief sources.
 
 **Tests.** `tests/engine/test_restarts_and_dips.py`. The logged case in `tests/known_issues/test_open_engine.py` is an expected failure.
+
+Seed 3430005 of that test depends on the second of its review. At 1,112 s a fault leads by 17 nats, and at 1,113 s a source by 11, so it is an expected failure.
