@@ -83,8 +83,9 @@ At first it gained nothing, had wrong incidents in 4 of 96 trials (0.4.0: none),
 | Cargo that had parked took the threat beside it, and got a new id | The threat's older rise widened the arrival of the nearest standing track | A rise from before a source parked is not that source's |
 | A threat took the id of a walker who had paused | Her track was fading, and a fading track could be continued by any new one | Not by one that was seen at the same time |
 
-The scene also refused every source within 4 spacings of a moving one. It now refuses only one that the subtracted sources outshine at its own peak. Letting a passage also count as a source that masks others
-made the scene alarm on a departed stack (`working-port` 4550000, grid, composed), and was undone.
+The scene refuses every source within 4 spacings of a moving one. Two attempts to narrow that were undone, and the table below still has them. Refusing only a source that the
+subtracted ones outshine let the residual of a path's first seconds become a source. Letting a passage count as a source that masks others made the scene alarm on a departed
+stack (`working-port` 4550000, grid, composed).
 
 `beside-mover`, 139 tuning seeds from 4550000. The oracle alarms in time on 97.
 

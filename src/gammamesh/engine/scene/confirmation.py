@@ -155,18 +155,12 @@ class Confirmation:
         )
 
     def may_be_passing(self, fit: SceneFit, source: Component) -> bool:
-        """Return whether a source near `source` is moving, or may have begun to move.
-
-        One that is subtracted counts only while it adds more than `source` at that one's peak.
-        """
-        first_s, (rates_cps, slots) = self._state.time_s - SETTLING_S, _compute_peak(fit, source)
-        subtracted = [track for track in self._state.tracks if track.is_followed]
-        if sum(track.signal[slots].sum() for track in subtracted) > rates_cps[slots].sum():
-            return True
+        """Return whether a source near `source` is moving, or may have begun to move."""
+        first_s = self._state.time_s - SETTLING_S
         points = [
             track.course.point if track.course else track.estimate.point
             for track in self._state.tracks
-            if (track.state is TrackState.MOVING and not track.is_followed)
+            if track.state is TrackState.MOVING
             or self._tracker.is_fading(track)
             or (track.ended_s is not None and track.found_s > first_s)
         ]
@@ -178,9 +172,7 @@ class Confirmation:
             and other.changed_s > first_s
             and other.log_levels[-1] < other.log_levels[-2]
         ]
-        reports = filter(
-            None, (i.report for i in self._state.incidents if i.track not in subtracted)
-        )
+        reports = filter(None, (incident.report for incident in self._state.incidents))
         points += [(report.x_m, report.y_m) for report in reports if report.is_moving]
         reach_m = PASSAGE_SPACINGS * self._geometry.spacing_m
         return any(math.dist(point, source.point) < reach_m for point in points)
