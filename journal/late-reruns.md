@@ -51,5 +51,6 @@ The first alarm is later because a page now waits for all of its readings, or fo
 ## Open
 
 - A snapshot has no trails, so a node that was restored from one can repeat the alarm of a source that left over 30 minutes before.
+- With 30% of the loggers' clocks 120 s ahead, a source of 10 cps in a shower still stayed at 6.2 cps on one of two seeds. Those readings are misdated, not late.
 - A rerun has no neighbors' reports, and the archive has no halo. Each region therefore sees its own part of a passage.
 - Two sources that share an id in the rerun share it in the region, and only the later position is published.

@@ -96,6 +96,9 @@ stack (`working-port` 4550000, grid, composed).
 
 So it gains no alarm. The test alone, on 143 seeds, had 97 in time against 99, with 11 extra ids against 9 and 5 wrong incidents against 4.
 
+A target source 70 m from a walker of 20 cps, and 70 to 110 m from cargo that has just parked, alarmed in time in 23 of 28 fresh trials on one region (95% bounds: 63 to 94%).
+With the movers' counts thinned out, the five others alarmed after 34 to 74 s. The working port was run on only 5 tuning seeds: 29 of 40 threats in time, against the oracle's 32. That decides nothing about the gate.
+
 The commonest late alarm is a source beside one detector, which ties with a fault of that detector. The paths' own fit has it within 10 s. Its odds against the fault start at -4 to -6 nats, as they
 should, and gain about 1 nat in 20 s beside a mover of 60 cps or more, because the mover's scatter can explain what the other detectors see. The guess that the subtraction
 absorbed this evidence was wrong: the joint fit has no more of it.
@@ -107,7 +110,6 @@ absorbed this evidence was wrong: the joint fit has no more of it.
   such a track again before the change test, and both seeds pass.
 - **A mover with a wrong path** leaves a residual that passes for a standing source, mostly beyond a border or beside a second mover.
 - **A listed threat can be lost** where 0.4.0 holds it: `working-port` seeds 4250002 and 4250005 (grid, fixed), and 4250004 and 4250014 (harbor, composed). The cause was not traced.
-- **A track that has just parked** can lose its key in the scene to an unexplained step nearby, and with it its id (`beside-mover` 4550080, grid, composed).
 - **A faint mover and a target within 40 m** can share one track. The search has no move that splits a path.
 - **Beside a mover that is too strong to see past**, `clear` is withheld, but no `unverified` item locates the cells.
 - **Paths have a solver of their own.** The tests of standing sources see a path only as a subtracted rate with a variance.
