@@ -62,7 +62,7 @@ def main() -> None:
         ("Most added to a link, B/s", added_rates),
     ):
         print(f"{name}: min, median, max = {np.round(np.percentile(values, [0, 50, 100]), 2)}")
-    print(f"{answer_count} of {query_count} queries were answered at their first attempt")
+    print(f"{answer_count} answers, duplicates included, came for {query_count} queries")
 
 
 if __name__ == "__main__":

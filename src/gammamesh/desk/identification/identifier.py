@@ -31,8 +31,8 @@ from gammamesh.spectra.result import Identification
 from gammamesh.storage.errors import StorageError
 
 TURN_S = 1.0
-QUERY_INTERVAL_S, QUERY_BURST_COUNT = 5.0, 8
-"""Each region's allowance. An answer takes up to about 75 B, so that is 15 B/s."""
+QUERY_INTERVAL_S, QUERY_BURST_COUNT = 7.0, 8
+"""Each region's allowance. An answer takes about 90 B with its frame, so that is 13 B/s."""
 MIN_DURATION_S, MAX_DURATION_S, RECORDING_DELAY_S = 8, 900, 2
 MAX_ONSET_AGE_S = SECOND_COUNT - 100
 LOOK_GROWTH, RECORD_GROWTH = 1.3, 3.0
