@@ -18,6 +18,6 @@ with twelve loggers alarmed with it and without, and so did the test's seed.
 
 **Second fix.** In the test's seed, one logger dipped by 7 deviations and another by 5, once each, and the one with the highest rise never did. Three or more adjacent loggers that
 vary too much are now masked together, if two of them dip by 4 deviations in different rows. With 3 deviations, chance masked 23 of 100 healthy loggers in 12 hours.
-A dip must be below the logger's level, not only below the adjacent rows: the first version masked a source's rows. Before that correction, 0 of 30 groups of twelve and 1 of 30 of five alarmed (seeds from 4620000).
+A dip must be below the logger's level, not only below the adjacent rows: the first version masked a source's rows. Now 0 of 30 groups of twelve and 1 of 30 of five alarmed (seeds from 4620000).
 
 **Tests.** `tests/importers/test_logged_rows.py`.

@@ -40,6 +40,8 @@ A later fall adds at most 4 nats to it. A path gains nothing against it, because
 
 These seeds, from 4620000, chose -1.5. My first guess, 4 nats, would have repeated the first attempt's losses.
 
+On fresh seeds, from 4630000, 4 of 80 restarts alarm (95% bounds: 1.4 to 12%). All 40 targets alarm within 90 s, and 77 of the 80 brief sources are found.
+
 **Open.** In rows of 10 s, the cleaning stage drops the highest rows, and 1 of the test's 10 restarts alarms a minute later. Odds that stop it lose brief sources.
 
 **Tests.** `tests/engine/test_restarts_and_dips.py`. The logged case in `tests/known_issues/test_open_engine.py` is an expected failure.

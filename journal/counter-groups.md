@@ -69,6 +69,8 @@ of both ground truths (seeds from 4600000).
 | Greedy, 3 nats lower until 45 s only | 170 / 173 | 38.9 s | 19 |
 | Summed, at three odds | 170 / 173 | 38.1, 38.5, 38.9 s | 54, 33, 16 |
 
+On fresh seeds, from 4630000, 1 of 40 groups of five alarms.
+
 An alarm cannot be withdrawn, but the scene goes on fitting. If it replaces the source by faulty counters, the alarm gets `may_be_fault`. That also covers eight doubled counters.
 Without a margin of 14 nats, 2 of 197 true alarms in rising rain got it too: each source stood beside one detector, where a fault's prior decides.
 
