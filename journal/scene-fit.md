@@ -74,7 +74,7 @@ on a campaign.
 | A key stays on its component | A fit dragged a parked cargo's component 70 m onto a threat, and the id followed (`beside-mover` 4550080). | After a search, it returns to the source at its track. |
 | Any group that beats an unlisted track is quarantined | Three sources in a sparse yard passed for 12 counters, the largest group, whose quarantine hid them (`simultaneous` 3622004). | The largest group is never quarantined. |
 | A source of any strength is added | The ring around a source in a container gave a second one of 1.0 cps (`false-clear` 2000559). | It needs half of the target strength. |
-| Each fit counts as one | Forty visits in 12 minutes took over 400 s, most of it in fits of 20 components. | A fit counts once for every 4 components. |
+| Each fit counts as one | Forty visits in 12 minutes took over 400 s, most of it in fits of 20 components. | A fit counts once for every 8 components. With 4, a beamed hotspot ran out of fits, and got a second incident. |
 | A suspicion needs an exclusion | One from the misfit of a source's first estimates lasted as long as that source, and 10 minutes more. | It ends once its evidence has lapsed, if a standing source arrived there in its seconds. |
 
 A wrong guess: one solver with dense Jacobians would also fit paths. It was built and tested, but a path has about 130 parameters on short

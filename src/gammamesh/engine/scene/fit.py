@@ -17,7 +17,7 @@ from gammamesh.engine.scene.window import Window
 CONVERGED_NATS, CONVERGED_SHARE = 0.1, 0.08
 """[tuned] A fit ends once a step gains less, or is expected to and changes no scale by more."""
 
-COMPONENTS_PER_FIT = 4
+COMPONENTS_PER_FIT = 8
 """[spec] A fit of more components counts as several, in proportion to its cost."""
 
 MIN_DAMPING = 0.2
