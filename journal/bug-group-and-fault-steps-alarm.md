@@ -1,4 +1,4 @@
-# Small groups of counters, and one faulty detector in rain, can alarm (partly fixed)
+# Small groups of counters, and one faulty detector in rain, can alarm (open)
 
 **Found by** the fault matrix, and `false-alarm` 3000186.
 
@@ -24,12 +24,12 @@ rain no relief. Seed 3000186 then passes, and standing sources are only delayed.
 
 **Not tried.** A fault lasts, so a rise that ends while it waits could be tested again as of its end, without the wait.
 
-**Fix for groups.** [Lower odds](counter-groups.md#a-better-statistic-or-other-odds) bring them under the oracle's rate. In the rise of a shower, one detector at +30 or +50% still
+**Lower odds** for groups bring them under the oracle's rate, but [lost a source](counter-groups.md#a-better-statistic-or-other-odds). In the rise of a shower, one detector at +30 or +50% still
 alarms in 16 of 240 trials (seeds from 4600000).
 
 **Eight doubled counters** alarm by design, because overloaded counters need not have a source's shape. The alarm says that a fault fits better.
 
-**Tests.** Expected failures in `tests/engine/test_open_misses.py` and `tests/known_issues/test_campaign_seeds.py`.
+**Tests.** Expected failures in `tests/engine/test_counter_groups.py`, `test_open_misses.py` and `tests/known_issues/test_campaign_seeds.py`.
 
 ## After restarts, across a border
 

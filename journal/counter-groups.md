@@ -63,13 +63,16 @@ of both ground truths (seeds from 4600000).
 
 | Statistic | Sources within 80 s / 90 s | Their mean delay, cut at 100 s | Groups that alarm |
 |---|---|---|---|
-| Greedy, 6.5 nats | 170 / 173 | 38.0 s | 44 |
-| Greedy, 4.5 nats (chosen) | 170 / 173 | 38.7 s | 17 |
+| Greedy, 6.5 nats (kept) | 170 / 173 | 38.0 s | 44 |
+| Greedy, 4.5 nats | 170 / 173 | 38.7 s | 17 |
 | Greedy, 2.5 nats | 168 / 173 | 40.0 s | 5 |
 | Greedy, 3 nats lower until 45 s only | 170 / 173 | 38.9 s | 19 |
 | Summed, at three odds | 170 / 173 | 38.1, 38.5, 38.9 s | 54, 33, 16 |
 
-On fresh seeds, from 4630000, 1 of 40 groups of five alarms.
+I chose 4.5 nats, with which 1 of 40 fresh groups of five alarmed, and had to undo it: the source of `demo --detectors 100 --seed 1` then never alarmed (`tests/engine/test_demo_source.py`).
+It waited 28 s behind the group. Then a second peak of its own counts, 15 m away and with its onset in the region's first bin, trailed a departed stack by 10 nats, and that departure was
+accepted and absorbed the source. So the odds only exposed another defect, which is open: a rival can be accepted at one peak while the source is unrefuted at the next. My table missed it,
+because it was recorded with all rivals' acceptances disabled. The figures for pulses and restarts were measured at 4.5 nats.
 
 An alarm cannot be withdrawn, but the scene goes on fitting. If it replaces the source by faulty counters, the alarm gets `may_be_fault`. That also covers eight doubled counters.
 Without a margin of 14 nats, 2 of 197 true alarms in rising rain got it too: each source stood beside one detector, where a fault's prior decides.

@@ -28,7 +28,7 @@ from gammamesh.engine.parameters import PARAMETERS
 from gammamesh.engine.readings import PAGE_S
 from gammamesh.engine.time_courses import measure_fall
 
-GROUP_NATS = 4.5
+GROUP_NATS = 6.5
 """[tuned] Odds against any one compact group's step, relative to one detector's.
 
 Lower odds delay the sources that lie between three detectors (journal/counter-groups.md).
