@@ -120,6 +120,8 @@ def test_record_that_only_this_desk_holds_is_answered_202_and_shown(desk_pair):
 
     first, second = desk_pair
     first.post_action("/api/handover", text="a")
+    # A peer with a slow disk confirms it after the answer's 2 s.
+    wait_until(lambda: first.get_json("/api/overview")["unreplicated_record_ids"] == [])
     second.stop()
     assert sign_handover() == 202
     first.restart()
