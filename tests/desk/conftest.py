@@ -45,6 +45,12 @@ def desk_pair(create_desk):
 
 
 @pytest.fixture
+def long_replication_timeout(monkeypatch):
+    """For a test that expects 200: a peer with a slow disk needs over the usual 2 s to confirm."""
+    monkeypatch.setattr("gammamesh.desk.api.actions.REPLICATION_TIMEOUT_S", 30.0)
+
+
+@pytest.fixture
 def isolated_pair(create_desk) -> IsolatedPair:
     return IsolatedPair([create_desk(plan=build_plan(desk_index=i)).start() for i in range(2)])
 

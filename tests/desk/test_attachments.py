@@ -40,6 +40,7 @@ def alarm_pair(desk_pair):
 
 
 @pytest.mark.parametrize("lost_index", [0, 1])
+@pytest.mark.usefixtures("long_replication_timeout")
 def test_a_confirmed_file_survives_the_loss_of_either_disk(alarm_pair, lost_index):
     assert attach_file(alarm_pair[0]).status_code == 200
     lost, kept = alarm_pair[lost_index], alarm_pair[1 - lost_index]

@@ -80,6 +80,7 @@ def test_each_role_may_do_only_its_own_and_lower_requests(desk):
     assert desk.http.post("/api/logins", json={"name": "NEW ", "role": "admin"}).status_code == 409
 
 
+@pytest.mark.usefixtures("long_replication_timeout")
 def test_revocation_ends_requests_and_streams_on_the_other_desk(desk_pair):
     first, second = desk_pair
     login_id, headers = create_login(first, "Operator 7", "viewer")

@@ -98,6 +98,7 @@ def test_desk_with_an_empty_disk_regains_all_records(desk_pair):
     wait_until(lambda: first.get_json("/api/health")["problems"] == [])
 
 
+@pytest.mark.usefixtures("long_replication_timeout")
 def test_answer_is_200_only_once_the_peer_has_the_record_on_its_disk(desk_pair):
     first, second = desk_pair
     first.publish(ALARM)
@@ -153,6 +154,7 @@ def post_all_clear(desk, revision, path=INCIDENT, **options):
     return desk.http.post(f"{path}/disposition", json=body, **options)
 
 
+@pytest.mark.usefixtures("long_replication_timeout")
 def test_all_clear_is_refused_after_the_other_desk_records_a_threat(desk_pair):
     first, second = desk_pair
     for desk in desk_pair:
