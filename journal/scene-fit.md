@@ -33,6 +33,10 @@ These expected failures passed: a source in a gap beside a neighbor's stronger o
 beside a later strong one, a faint one 215 m from 5,000 cps, three cases of uneven shielding, a shielded source's item, a counter that steps up after
 an arrival, the strength interval beyond the site's edge, a source that drives in from afar, and snapshots in rising rain.
 
+The `interacting` campaign, at a977664 on the 83 fresh seeds that finished first from 4520000, misses 12 of 131 threats (9.2%; 4.8 to 15.5%). Seven of them arrived in the same
+second as a strong source. One trial has a ghost, and the last circle holds 110 of 119 (92.4%; 86.1 to 96.5%), but 13 of 18 uneven pairs. So the targets of 5.5% and 93% are not shown.
+The reference and the oracle were not run on those seeds.
+
 ## What was tried
 
 The counts below are failures among about 1,400 engine cases, or single seeds that showed the cause. Each change was not measured alone
@@ -91,6 +95,8 @@ and `absence` stay. Replacing the classifier's alarm test was not attempted.
 
 * A track that was fitted to several sources passes its id to one of them, and the nearest may be found later under another. In `simultaneous` 3622004 that counts as
   a second id. The earlier engine moved the id in the same way, and passed only because it never listed that source. Merging the id into a new one changed nothing.
+* Stacks and removals are still labelled once, outside the scene. Where the scene ran, it resolved a source that grew under a stack as a ramp and a shadow, by 30 nats.
+  But it rests among obstructions, and loses a shadow once the verified time has passed its arrival.
 * A detector's scatter is normal in the fit and skewed in truth. A lognormal term would allow lower thresholds beside uneven sources.
 * Beyond revisions, the profile is flat: a fit of two components takes about 1 ms, most of it in small NumPy calls.
 * A source from before the verified time is background, so the scene only reports its rises.
