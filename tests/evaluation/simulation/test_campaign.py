@@ -1,5 +1,6 @@
 """Seeded fault runs, their exact replay, and proof that the invariants catch planted bugs."""
 
+import gc
 import os
 import subprocess
 import sys
@@ -148,6 +149,21 @@ def test_seed_replays_exactly_in_another_process():
     assert replay.returncode == 0
     assert f"frame digest {expected.digest:08x}" in replay.stdout
     assert expected.events[-1] in replay.stdout
+
+
+def test_a_run_does_not_depend_on_the_garbage_collector():
+    digests = []
+    for collect_garbage in (gc.collect, lambda: None):
+        cluster = start_small_cluster()
+        for node in cluster.nodes[0]:
+            node.scheduler.set_core_share(0.08)
+            node.kill()
+        collect_garbage()
+        for node in cluster.nodes[0]:
+            node.start()
+        cluster.run_for(30)
+        digests.append(cluster.digest)
+    assert digests[0] == digests[1]
 
 
 def test_unknown_scenario_is_bad_input():

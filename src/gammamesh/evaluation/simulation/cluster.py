@@ -11,6 +11,7 @@ import msgspec
 import numpy as np
 
 from gammamesh.consensus.limits import DEFAULT_SIZE_LIMITS, SizeLimits
+from gammamesh.engine import RegionMonitor
 from gammamesh.evaluation.simulation.desk_process import DeskProcess
 from gammamesh.evaluation.simulation.detector_process import DetectorProcess
 from gammamesh.evaluation.simulation.invariants import InvariantChecker
@@ -54,6 +55,12 @@ class Cluster:
             radio = msgspec.structs.replace(radio, shared_transmitter=spec.shared_transmitter)
             config = msgspec.structs.replace(config, radio=radio)
         self.layouts = deployment.layouts
+        # A region's monitors share tables while any of them is alive. Without these, the garbage
+        # collector would decide whether a restarted node spends CPU time to build them again.
+        self._table_owners = [
+            RegionMonitor(layout, config.detection, calibration)
+            for layout, calibration in zip(self.layouts, calibrations, strict=True)
+        ]
         self.world = World(site, Scenario(seed=spec.seed, noise_seed=seed + 1))
         self.environment = environment = Environment(config, seed)
         self.checker = checker = InvariantChecker(self.layouts, environment)
