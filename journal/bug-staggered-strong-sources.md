@@ -34,3 +34,6 @@ separate arrival, so their variance is measured.
 `test_a_weak_one_of_eight_sources_that_arrive_together_is_listed` in `tests/engine/test_open_misses.py`. No fix was tried for them.
 
 **Tests.** `tests/engine/test_staggered_arrivals.py`, and `test_strong_sources_that_arrive_seconds_apart_stay_listed_at_their_positions`.
+
+**Still open with the scene.** The case of eight sources passed with `GROUP_NATS` 4.5, and with `COMPONENTS_PER_FIT` 4. It fails with 6.5 and 8 together,
+which other cases need. The cause is not traced.
