@@ -54,3 +54,8 @@ The first alarm is later because a page now waits for all of its readings, or fo
 - With 30% of the loggers' clocks 120 s ahead, a source of 10 cps in a shower still stayed at 6.2 cps on one of two seeds. Those readings are misdated, not late.
 - A rerun has no neighbors' reports, and the archive has no halo. Each region therefore sees its own part of a passage.
 - Two sources that share an id in the rerun share it in the region, and only the later position is published.
+
+## An open regression
+
+In `false-clear` seed 6, a source's incident ends at 3,860 s in a rising shower, and it gets a second id at 6,251 s. The likely cause is that repeated
+reruns replace its live track. The seed passed at 52628d7d and fails at 6ba09d90.
