@@ -59,3 +59,4 @@ The first alarm is later because a page now waits for all of its readings, or fo
 
 In `false-clear` seed 6, a source's incident ends at 3,860 s in a rising shower, and it gets a second id at 6,251 s. The likely cause is that repeated
 reruns replace its live track. The seed passed at 52628d7d and fails at 6ba09d90.
+`experiments/rerun_keeps_live_track.patch` is a candidate fix. The test suite has not been run with it.
