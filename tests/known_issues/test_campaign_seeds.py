@@ -54,7 +54,7 @@ def list_cases():
     for kind, seeds in SEEDS.items():
         for seed in seeds.split():
             is_failing = seed in FAILING_SEEDS.get(kind, "").split()
-            mark = pytest.mark.xfail(is_failing, reason="see docs/known-issues.md", raises=AssertionError)
+            mark = pytest.mark.xfail(is_failing, reason="known issue", raises=AssertionError)
             yield pytest.param(kind, int(seed), marks=mark)
 
 
