@@ -1,4 +1,4 @@
-"""Runs the commands of docs/deployment.md, from a GIS export and a week of logs."""
+"""Runs the manual's deployment commands, from a GIS export and a week of logs."""
 
 import csv
 import json
@@ -23,8 +23,9 @@ from tests.planning.sites import build_lattice
 
 pytestmark = [pytest.mark.live, pytest.mark.long]
 
-PAGE_PATH = Path(__file__).parents[2] / "docs/deployment.md"
-HEADINGS = ("Try it on one machine", "1. Check", "2. Plan", "4. Change")
+DOCS_DIRECTORY = Path(__file__).parents[2] / "docs"
+PAGES = ("quickstart.md", "deployment.md", "site-changes.md")
+HEADINGS = ("Try your own site", "1. Check", "2. Plan", "Revise the plan")
 """The other sections show a file, or change the machine as root."""
 ORIGIN_M = np.array([592_000.0, 5_750_000.0])
 SOURCE_M = np.add(ORIGIN_M, (200, 150))
@@ -40,8 +41,9 @@ fill_hosts() {
 
 
 def extract_script():
-    """Return the page's code blocks, with a command for each `# fill in FILE`."""
-    sections = re.split(r"^#+ ", PAGE_PATH.read_text(), flags=re.MULTILINE)
+    """Return the pages' code blocks, with a command for each `# fill in FILE`."""
+    manual = "".join((DOCS_DIRECTORY / page).read_text() for page in PAGES)
+    sections = re.split(r"^#+ ", manual, flags=re.MULTILINE)
     text = "".join(section for section in sections if section.startswith(HEADINGS))
     code = textwrap.dedent("".join(re.findall(r"^    .*\n", text, flags=re.MULTILINE)))
     return FILL_HOSTS + re.sub(r"# fill in (\S+)", r"\nfill_hosts \1", code)
