@@ -3,8 +3,8 @@
 import numpy as np
 import pytest
 
-from gammamesh.desk.audit.evidence import Evidence
-from gammamesh.desk.audit.verification import compare_sources, verify_readings
+from gammamesh.audit.evidence import Evidence
+from gammamesh.audit.verification import compare_sources, verify_readings
 from tests.engine.synthetic import CONFIG, START_S, SyntheticSite
 
 ONSET_S = START_S + 20

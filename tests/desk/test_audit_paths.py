@@ -6,8 +6,8 @@ import math
 import pytest
 from msgspec.structs import replace
 
-from gammamesh.desk.audit.evidence import Evidence
-from gammamesh.desk.audit.paths import UNSEEN_S, find_paths
+from gammamesh.audit.evidence import Evidence
+from gammamesh.audit.paths import UNSEEN_S, find_paths
 from tests.desk.scripted_desk import build_decision, build_source
 from tests.desk.test_audit_sources import audit_alarm
 from tests.engine.synthetic import CONFIG, START_S, SyntheticSite, build_layout

@@ -5,10 +5,10 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
-from gammamesh.desk.audit.collection import collect_log_context, collect_readings
-from gammamesh.desk.audit.evidence import Evidence, list_evidence_ranges
-from gammamesh.desk.audit.late_onsets import find_onset_delays
-from gammamesh.desk.audit.verification import compare_sources, verify_readings
+from gammamesh.audit.collection import collect_log_context, collect_readings
+from gammamesh.audit.evidence import Evidence, list_evidence_ranges
+from gammamesh.audit.late_onsets import find_onset_delays
+from gammamesh.audit.verification import compare_sources, verify_readings
 from gammamesh.engine import LEAD_S, recompute_sources
 from gammamesh.model.citations import attach_citations, find_citation
 from gammamesh.model.decision import Cause, EndedIncident, EndReason, Verdict

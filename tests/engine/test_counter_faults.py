@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from gammamesh.desk.audit.verification import list_source_mismatches
+from gammamesh.audit.verification import list_source_mismatches
 from gammamesh.engine import CellClass, compute_coverage, recompute_sources
 from gammamesh.model.decision import Verdict
 from gammamesh.model.status import DetectorFault

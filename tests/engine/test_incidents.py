@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from gammamesh.desk.audit.verification import list_source_mismatches
+from gammamesh.audit.verification import list_source_mismatches
 from gammamesh.engine import recompute_sources
 from gammamesh.model.checksum import compute_evidence_checksum
 from gammamesh.model.decision import Acceptance, EndReason, Reason, Verdict

@@ -5,7 +5,7 @@ import math
 import numpy as np
 from msgspec.structs import replace
 
-from gammamesh.desk.audit.verification import list_source_mismatches
+from gammamesh.audit.verification import list_source_mismatches
 from gammamesh.engine import recompute_sources
 from gammamesh.model.citations import attach_citations, find_citation
 from tests.engine.synthetic import CONFIG, START_S, SyntheticSite

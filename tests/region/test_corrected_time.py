@@ -9,9 +9,9 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from gammamesh.desk.audit.collection import collect_readings
-from gammamesh.desk.audit.evidence import Evidence
-from gammamesh.desk.audit.verification import verify_readings
+from gammamesh.audit.collection import collect_readings
+from gammamesh.audit.evidence import Evidence
+from gammamesh.audit.verification import verify_readings
 from gammamesh.desk.types.histories import ReceivedDecision, update_histories
 from gammamesh.evaluation.simulation.cluster import Cluster
 from gammamesh.evaluation.simulation.measurements import plant_source

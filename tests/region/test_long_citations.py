@@ -8,8 +8,8 @@ from hypothesis import given
 from hypothesis import strategies as st
 from msgspec.structs import replace
 
-from gammamesh.desk.audit.evidence import Evidence
-from gammamesh.desk.audit.verification import verify_readings
+from gammamesh.audit.evidence import Evidence
+from gammamesh.audit.verification import verify_readings
 from gammamesh.engine import Geometry, restate_decision
 from gammamesh.engine.evidence import CitedReadings, build_citation
 from gammamesh.evaluation.simulation.measurements import start_cluster

@@ -6,8 +6,8 @@ from random import Random
 
 import pytest
 
-from gammamesh.desk.audit.evidence import Evidence
-from gammamesh.desk.audit.verification import verify_readings
+from gammamesh.audit.evidence import Evidence
+from gammamesh.audit.verification import verify_readings
 from gammamesh.evaluation.simulation.clock_faults import ramp_clocks
 from gammamesh.evaluation.simulation.cluster import Cluster
 from gammamesh.evaluation.simulation.measurements import plant_source

@@ -8,6 +8,9 @@ from typing import Annotated
 import msgspec
 import typer
 
+from gammamesh.audit.evidence import Evidence
+from gammamesh.audit.files import NodeFiles
+from gammamesh.audit.verification import AuditReport, compare_sources, verify_readings
 from gammamesh.cli.desk_access import (
     DeskDataOption,
     JsonOption,
@@ -16,9 +19,6 @@ from gammamesh.cli.desk_access import (
     connect_desk,
     format_source,
 )
-from gammamesh.desk.audit.evidence import Evidence
-from gammamesh.desk.audit.files import NodeFiles
-from gammamesh.desk.audit.verification import AuditReport, compare_sources, verify_readings
 from gammamesh.engine import LEAD_S
 from gammamesh.model.citations import list_uniform_batches
 from gammamesh.model.errors import InputError

@@ -9,7 +9,7 @@ from typing import Annotated
 import typer
 from msgspec import structs
 
-from gammamesh.desk.audit.files import NodeFiles
+from gammamesh.audit.files import NodeFiles
 from gammamesh.desk.credentials import load_credentials, read_json
 from gammamesh.desk.geography import Geography
 from gammamesh.desk.http.server import open_listener

@@ -4,11 +4,11 @@ from typing import Annotated
 
 from fastapi import APIRouter, HTTPException, Path, Query, Response
 
+from gammamesh.audit.collection import collect_log_context, collect_readings
+from gammamesh.audit.evidence import Evidence, ReadingRange
 from gammamesh.desk.api.access import ViewerDesk
 from gammamesh.desk.api.regions import RETRY_HEADERS, check_sequence
 from gammamesh.desk.api.support import build_json_response, describe_route
-from gammamesh.desk.audit.collection import collect_log_context, collect_readings
-from gammamesh.desk.audit.evidence import Evidence, ReadingRange
 from gammamesh.model.decision import Decision
 from gammamesh.model.reading import NO_READING, Reading
 from gammamesh.region.store import CONTEXT_S

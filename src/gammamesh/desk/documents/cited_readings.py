@@ -5,9 +5,9 @@ from collections import defaultdict
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 
-from gammamesh.desk.audit.collection import collect_readings
-from gammamesh.desk.audit.evidence import Evidence, ReadingRange, list_evidence_ranges
-from gammamesh.desk.audit.verification import verify_readings
+from gammamesh.audit.collection import collect_readings
+from gammamesh.audit.evidence import Evidence, ReadingRange, list_evidence_ranges
+from gammamesh.audit.verification import verify_readings
 from gammamesh.desk.service import Desk
 from gammamesh.model.citations import convert_to_site_s, list_uniform_batches
 from gammamesh.model.decision import Decision

@@ -3,8 +3,8 @@
 from collections.abc import Iterable
 from typing import Any
 
-from gammamesh.desk.audit.evidence import ReadingRange
-from gammamesh.desk.audit.files import NodeFiles
+from gammamesh.audit.evidence import ReadingRange
+from gammamesh.audit.files import NodeFiles
 from gammamesh.desk.link.readings import ReadingCallback
 from gammamesh.desk.link.station import DeskLink
 from gammamesh.region.timeline import CURRENT_DATING, Dating

@@ -5,11 +5,11 @@ from collections.abc import Awaitable, Callable
 
 from msgspec.structs import replace
 
-from gammamesh.desk.audit.evidence import Evidence, ReadingRange, list_evidence_ranges
-from gammamesh.desk.audit.late_onsets import find_onset_delays
-from gammamesh.desk.audit.paths import find_paths
-from gammamesh.desk.audit.unlisted_sources import LogReader, find_unlisted_sources
-from gammamesh.desk.audit.verification import verify_readings
+from gammamesh.audit.evidence import Evidence, ReadingRange, list_evidence_ranges
+from gammamesh.audit.late_onsets import find_onset_delays
+from gammamesh.audit.paths import find_paths
+from gammamesh.audit.unlisted_sources import LogReader, find_unlisted_sources
+from gammamesh.audit.verification import verify_readings
 from gammamesh.model.citations import attach_citations
 from gammamesh.model.decision import Citation, Decision
 from gammamesh.model.reading import Reading

@@ -1,6 +1,6 @@
 """Finds the sources whose logged onsets an outage may have made late."""
 
-from gammamesh.desk.audit.unlisted_sources import LogReader, find_first_sequence
+from gammamesh.audit.unlisted_sources import LogReader, find_first_sequence
 from gammamesh.engine import LEAD_S
 from gammamesh.model.decision import Cause, Decision, Verdict
 from gammamesh.region.timeline import correct_decision

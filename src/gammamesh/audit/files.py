@@ -6,8 +6,8 @@ from collections.abc import Iterable
 from functools import cache, partial
 from pathlib import Path
 
-from gammamesh.desk.audit.collection import collect_log_context, collect_readings
-from gammamesh.desk.audit.evidence import Evidence, ReadingRange
+from gammamesh.audit.collection import collect_log_context, collect_readings
+from gammamesh.audit.evidence import Evidence, ReadingRange
 from gammamesh.model.citations import resolve_citations
 from gammamesh.model.decision import Decision
 from gammamesh.model.errors import InputError

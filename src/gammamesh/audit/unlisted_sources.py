@@ -6,7 +6,7 @@ from collections.abc import AsyncIterator, Awaitable, Callable
 
 from msgspec.structs import replace
 
-from gammamesh.desk.audit.evidence import Evidence
+from gammamesh.audit.evidence import Evidence
 from gammamesh.engine import ESTIMATE_WINDOW_S, LEAD_S, find_group_onset_s
 from gammamesh.model.decision import Decision, EndReason, Source
 

@@ -9,7 +9,7 @@ from collections.abc import Iterable
 
 from msgspec import Struct
 
-from gammamesh.desk.audit.evidence import Evidence, backdate_onsets
+from gammamesh.audit.evidence import Evidence, backdate_onsets
 from gammamesh.engine import Recomputation, recompute_sources
 from gammamesh.model.checksum import MODULUS, SHORT_MODULUS, compute_evidence_checksum
 from gammamesh.model.citations import attach_citations, list_citations, list_uniform_batches

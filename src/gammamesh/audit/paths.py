@@ -2,8 +2,8 @@
 
 from collections.abc import AsyncIterator
 
-from gammamesh.desk.audit.evidence import Evidence
-from gammamesh.desk.audit.unlisted_sources import LogReader, read_decisions
+from gammamesh.audit.evidence import Evidence
+from gammamesh.audit.unlisted_sources import LogReader, read_decisions
 from gammamesh.engine import LEAD_S, LoggedPath, find_group_onset_s
 from gammamesh.model.decision import Source
 from gammamesh.model.intervals import merge_intervals
