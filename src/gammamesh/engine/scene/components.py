@@ -9,9 +9,12 @@ import numpy as np
 from msgspec import Struct
 from msgspec.structs import replace
 
-from gammamesh.engine.arrays import Floats, Indexes, Point, Span
+from gammamesh.engine.arrays import Floats, Point, Span
+from gammamesh.engine.hypotheses import IMPOSSIBLE
 from gammamesh.engine.parameters import PARAMETERS
 from gammamesh.engine.scene.detectors import Detectors
+from gammamesh.engine.scene.kernels import score_timings, sum_information
+from gammamesh.engine.scene.linearization import Linearization, build_linearization
 from gammamesh.engine.scene.priors import ABSENT, Kind, evaluate_scale_prior
 from gammamesh.engine.scene.signatures import (
     HARMONICS,
@@ -22,7 +25,7 @@ from gammamesh.engine.scene.signatures import (
     compute_source_signature,
 )
 from gammamesh.engine.scene.time_axis import TimeAxis
-from gammamesh.engine.scene.timing_priors import NEAR_S, compute_timing_priors
+from gammamesh.engine.scene.timing_priors import NEAR_S, get_timing_priors
 from gammamesh.engine.scene.window import DRY_RISE, Window
 
 BEAM_SD, BEAM_WEIGHT, MAX_BEAM_SD = 0.04, 3.0, 0.8
@@ -31,9 +34,6 @@ SCATTER_WEIGHT, MAX_SCATTER_SD = 7.0, 0.3
 
 UNEVEN_BEAM_SD, UNEVEN_SCATTER_SD = 0.1, 0.14
 """[tuned] A source with more of either may be several."""
-
-DEAD_TIME_S, MAX_DEAD_SHARE = 1.5e-5, 0.5
-"""[physics] The uncertainty of a counter's dead time, and the most of a rate that it is worth."""
 
 POSITION_STEP_SHARE = 0.4
 """[tuned] Of a spacing, or of the distance to the detectors: the longest move in one step."""
@@ -60,29 +60,12 @@ class Anchor(NamedTuple):
     log_sd: float
 
 
-class Linearization(NamedTuple):
-    """A component at its present parameters: its shape, unless it has members, and its log levels.
-
-    Its steps are `profiles[0]` x `rates_cps`, times a factor N(1, `scatter_variances`) for each
-    slot. Their derivative by parameter p is `profiles[rows[p]]` x `columns[p]`. `nats` is the log
-    prior density, plus log(2 pi) / 2 for each parameter, with its `gradient` and `precisions`.
-    """
-
-    nats: float
-    rates_cps: Floats
-    scatter_variances: Floats
-    profiles: Floats
-    rows: Indexes
-    columns: Floats
-    precisions: Floats
-    gradient: Floats
-
-
 class Posterior(NamedTuple):
     """What a fit of `scene` says of one component.
 
     `step` is the Gauss-Newton step of its parameters, and `whitener.T @ whitener` their covariance.
-    `information` and `scores` are those of further steps, after that step.
+    `information` and `scores` are those of further steps, after that step. `precisions` [slots] is
+    the information of further steps with the component's own profile.
     """
 
     window: Window
@@ -92,6 +75,7 @@ class Posterior(NamedTuple):
     scores: Floats
     step: Floats
     whitener: Floats
+    precisions: Floats
 
 
 class Component(Struct, frozen=True, eq=False, kw_only=True, omit_defaults=True):
@@ -185,49 +169,41 @@ class Component(Struct, frozen=True, eq=False, kw_only=True, omit_defaults=True)
 
     def linearize(self, window: Window) -> Linearization:
         detectors, prior = window.detectors, window.priors[self.kind]
-        rates_cps, slopes, sds = self.compute_signature(detectors)
-        levels, indicators = np.exp(self.log_levels), window.axis.get_profiles(self.changes)
-        present, profile = np.flatnonzero(levels), levels @ indicators
-        dead_shares = np.minimum(DEAD_TIME_S * levels.max() * rates_cps, MAX_DEAD_SHARE)
-        densities, gradients, precisions = np.transpose(
-            [prior.evaluate_level(log_level) for log_level in self.log_levels[present].tolist()]
+        present = [prior.evaluate_level(x) for x in self.log_levels.tolist() if x > ABSENT]
+        # The position's prior is flat. This precision only bounds its Laplace integral.
+        flat_precision = (2 * self._get_max_move_m(detectors)) ** -2
+        part = Linearization(
+            *build_linearization(
+                *self.compute_signature(detectors),
+                self.shape,
+                np.exp(self.log_levels),
+                window.axis.get_profiles(self.changes),
+                np.array(present),
+                flat_precision,
+                self.scatter_sd,
+            )
         )
-        nats = densities.sum() + evaluate_scale_prior(self.beam_sd, BEAM_SD, BEAM_WEIGHT)
+        nats = part.nats + evaluate_scale_prior(self.beam_sd, BEAM_SD, BEAM_WEIGHT)
         nats += evaluate_scale_prior(self.scatter_sd, prior.scatter_sd, SCATTER_WEIGHT)
         if self.members:
             nats -= math.log(np.count_nonzero(detectors.is_used))
         else:
-            # The position's prior is flat. This precision only bounds its Laplace integral.
-            flat = (2 * self._get_max_move_m(detectors)) ** -2
-            precisions = np.concatenate([[flat, flat], sds**-2, precisions])
-            gradients = np.concatenate([[0, 0], -self.shape[2:] / sds**2, gradients])
-            nats -= np.sum(np.log(sds) + 0.5 * (self.shape[2:] / sds) ** 2)
             is_source = self.kind is Kind.SOURCE
-            nats += detectors.evaluate_position(
-                self.shape[:2] if is_source else detectors.bounds_m[0]
-            )
+            nats += detectors.evaluate_position(self.point if is_source else detectors.bounds_m[0])
         if (anchor := self.anchor) and self.is_active_source:
-            errors = np.append(
-                self.shape[:2] - anchor.point, self.log_levels[-1] - anchor.log_level
-            )
-            weights = np.array([anchor.sd_m, anchor.sd_m, anchor.log_sd]) ** -2
-            precisions[[0, 1, -1]] += weights
-            gradients[[0, 1, -1]] -= weights * errors
-            nats -= weights @ errors**2 / 2
-        return Linearization(
-            float(nats),
-            rates_cps,
-            self.scatter_sd**2 + dead_shares**2,
-            np.vstack([profile, levels[present, None] * indicators[present]]),
-            np.append(np.zeros(len(slopes), np.int64), np.arange(1, len(present) + 1)),
-            np.vstack([slopes * rates_cps, *[rates_cps] * len(present)]),
-            precisions,
-            gradients,
-        )
+            for index, error, sd in (
+                (0, self.shape.item(0) - anchor.point[0], anchor.sd_m),
+                (1, self.shape.item(1) - anchor.point[1], anchor.sd_m),
+                (-1, self.log_levels.item(-1) - anchor.log_level, anchor.log_sd),
+            ):
+                part.precisions[index] += sd**-2
+                part.gradient[index] -= error / sd**2
+                nats -= (error / sd) ** 2 / 2
+        return Linearization(nats, *part[1:])
 
     def _get_max_move_m(self, detectors: Detectors) -> float:
         """Far from the detectors, a signature is linear in the position over a longer distance."""
-        outside_m = detectors.measure_outside_m(self.shape[:2])
+        outside_m = detectors.measure_outside_m(self.point)
         return POSITION_STEP_SHARE * max(detectors.spacing_m, outside_m)
 
     def retime(self, posterior: Posterior) -> tuple[float, Self]:
@@ -236,26 +212,24 @@ class Component(Struct, frozen=True, eq=False, kw_only=True, omit_defaults=True)
         Those are `self` if they are the present ones. Only one change moves, which keeps them in
         order.
         """
-        spans_s, ramps, _, _ = posterior.window.axis.timings
-        rates_cps = posterior.linearization.rates_cps
-        information = posterior.information @ rates_cps**2
-        scores = ramps @ (posterior.scores @ rates_cps)
-        precisions = posterior.window.axis.compute_precisions(information)
+        axis, rates_cps = posterior.window.axis, posterior.linearization.rates_cps
+        spans_s, _, _, basis, pairs, scales = axis.timings
+        gram = basis @ sum_information(posterior.information, rates_cps) @ basis.T
+        scores = basis @ (posterior.scores @ rates_cps)
         changes, nats = list(self.changes), 0.0
-        for index, jump in enumerate(np.diff(np.exp(self.log_levels)).tolist()):
-            present = posterior.window.axis.find_timing(changes[index])
-            totals = scores + jump * (ramps @ (information @ ramps[present]))
-            gains = jump * totals - jump**2 * precisions / 2
-            if index == len(changes) - 1 and (index == 0 or self.log_levels[-1] > ABSENT):
-                jump_precision = 1 / ((JUMP_SD * jump) ** 2 + 1e-12)
-                gains += (totals - jump * precisions) ** 2 / (precisions + jump_precision) / 2
+        levels = [math.exp(log_level) for log_level in self.log_levels.tolist()]
+        for index, (before, after) in enumerate(itertools.pairwise(levels)):
+            present, jump = axis.find_timing(changes[index]), after - before
+            is_free = index == len(changes) - 1 and (index == 0 or after > 0)
             priors = self.compute_timing_priors(posterior.window, index, posterior.scene)
-            best = int((gains := gains + priors).argmax())
-            if priors[present] == ABSENT or not math.isfinite(gains[best]):
+            best, sum_nats = score_timings(
+                gram, scores, pairs, scales, priors, present, jump, is_free * (JUMP_SD * jump) ** 2
+            )
+            if priors.item(present) <= IMPOSSIBLE or not math.isfinite(sum_nats):
                 return ABSENT, self
-            nats += priors[present] + math.log(np.exp(gains - gains[best]).sum())
+            nats += priors.item(present) + sum_nats
             # A time within a bin is from finer counts, and that bin has a variance to match.
-            is_open = changes[index][0] in posterior.window.axis.edges_s
+            is_open = changes[index][0] in axis.edge_set_s
             if is_open and tuple(changes) == self.changes:
                 changes[index] = spans_s.item(best, 0), spans_s.item(best, 1)
         is_same = tuple(changes) == self.changes
@@ -278,14 +252,14 @@ class Component(Struct, frozen=True, eq=False, kw_only=True, omit_defaults=True)
             anchors = [c for c in anchors if max(c.log_levels.tolist()) > own]
         else:
             anchors += itertools.takewhile(lambda other: other is not self, others)
-        anchors_s = [start_s for other in anchors for start_s, _ in other.changes]
-        priors = compute_timing_priors(
+        anchors_s = tuple([start_s for other in anchors for start_s, _ in other.changes])
+        priors = get_timing_priors(
             window, self.kind, self.changes, index, anchors_s if is_arrival else None
         )
         if self.kind is Kind.FAULT and is_arrival and self.sign > 0:
-            priors -= self._compute_fringe_costs(window, others)
+            return priors - self._compute_fringe_costs(window, others)
         if self.kind is Kind.SHADOW and index == 0 and not is_arrival:
-            priors += window.detectors.get_yard_nats(self.point)
+            return priors + window.detectors.get_yard_nats(self.point)
         return priors
 
     def _compute_fringe_costs(self, window: Window, scene: "Sequence[Component]") -> Floats:
@@ -310,27 +284,25 @@ class Component(Struct, frozen=True, eq=False, kw_only=True, omit_defaults=True)
         """
         window, linearization, step = posterior.window, posterior.linearization, posterior.step
         count = 0 if self.members else len(self.shape)
-        max_move_m = self._get_max_move_m(window.detectors)
-        move = math.hypot(*step[:2]) / max_move_m if count else 0.0
-        step = step * damping / max(1, np.abs(step[min(count, 2) :]).max(), move)
         shape, log_levels = self.shape.copy(), self.log_levels.copy()
+        values, max_move_m = step.tolist(), self._get_max_move_m(window.detectors)
+        move = math.hypot(*values[:2]) / max_move_m if count else 0.0
+        step = step * (damping / max(1, move, *map(abs, values[min(count, 2) :])))
         shape[:count] += step[:count]
-        log_levels[np.isfinite(log_levels)] += step[count:]
+        log_levels[log_levels > ABSENT] += step[count:]
 
-        profile = linearization.profiles[0]
         squares = (self.scatter_sd * linearization.rates_cps) ** 2
-        observed = squares @ (profile @ posterior.scores) ** 2
-        bins = np.flatnonzero(profile)
-        information = posterior.information[bins[:, None], bins] @ squares
-        expected = max(profile[bins] @ information @ profile[bins], 0)
+        observed = float(squares @ (linearization.profiles[0] @ posterior.scores) ** 2)
+        expected = max(float(squares @ posterior.precisions), 0)
         prior_squares = SCATTER_WEIGHT * window.priors[self.kind].scatter_sd ** 2
         variance = (self.scatter_sd**2 * observed + prior_squares) / (expected + SCATTER_WEIGHT)
         beam_sd = self.beam_sd
         if self.kind is Kind.SOURCE:
             beams = slice(count - 2 * len(HARMONICS), count)
-            energy = np.sum((shape[beams].reshape(2, -1) * HARMONICS) ** 2)
-            variances = (posterior.whitener[:, beams] ** 2).sum(axis=0)
-            dimension = max((1 - linearization.precisions[beams] * variances).sum(), 0)
+            terms, whitener = shape[beams].reshape(2, -1) * HARMONICS, posterior.whitener[:, beams]
+            energy = float(np.vdot(terms, terms))
+            shrinkage = float((whitener**2 @ linearization.precisions[beams]).sum())
+            dimension = max(terms.size - shrinkage, 0)
             beam_sd = math.sqrt((energy + BEAM_WEIGHT * BEAM_SD**2) / (dimension + BEAM_WEIGHT))
         return replace(
             self,

@@ -87,7 +87,7 @@ class Confirmation:
         return is_sharp and self.is_among_detectors(fit, source)
 
     def is_among_detectors(self, fit: SceneFit, source: Component) -> bool:
-        outside_m = fit.window.detectors.measure_outside_m(source.shape[:2])
+        outside_m = fit.window.detectors.measure_outside_m(source.point)
         return outside_m < OUTSIDE_SPACINGS * self._geometry.spacing_m
 
     def is_present(self, fit: SceneFit, source: Component, ended_s: int = 0) -> bool:

@@ -52,7 +52,7 @@ class Detectors:
         self.levels_cps = np.minimum(self.dry_cps, MAX_LEVEL_RATIO * self.typical_cps)
         self.responses_cps = np.where(self.is_used, background.responses_cps, self.typical_cps)
         used_m = self.points_m[self.is_used]
-        self.bounds_m = used_m.min(axis=0), used_m.max(axis=0)
+        self.bounds_m = used_m.min(axis=0).tolist(), used_m.max(axis=0).tolist()
         self.area_m2 = float(np.ptp(used_m, axis=0).clip(self.spacing_m).prod())
         self.rain_modes = self._build_polynomials() * self.responses_cps
 
@@ -75,14 +75,14 @@ class Detectors:
         yard_nats = self.background.yard_nats
         return 0.0 if yard_nats is None else yard_nats.item(self.find_nearest_slot(point))
 
-    def measure_outside_m(self, point_m: Floats) -> float:
-        """Return the distance from `point_m` to the rectangle around the detectors."""
-        (low_x, low_y), (high_x, high_y), (x_m, y_m) = *self.bounds_m, point_m.tolist()
+    def measure_outside_m(self, point: Point) -> float:
+        """Return the distance from `point` to the rectangle around the detectors."""
+        (low_x, low_y), (high_x, high_y), (x_m, y_m) = *self.bounds_m, point
         return math.hypot(max(low_x - x_m, x_m - high_x, 0), max(low_y - y_m, y_m - high_y, 0))
 
-    def evaluate_position(self, point_m: Floats) -> float:
-        """Return log(2 pi p(`point_m`)), for a source's prior density p per square metre."""
-        outside_nats = self.measure_outside_m(point_m) / (OUTSIDE_SPACINGS_PER_NAT * self.spacing_m)
+    def evaluate_position(self, point: Point) -> float:
+        """Return log(2 pi p(`point`)), for a source's prior density p per square metre."""
+        outside_nats = self.measure_outside_m(point) / (OUTSIDE_SPACINGS_PER_NAT * self.spacing_m)
         return math.log(math.tau / self.area_m2) - min(outside_nats, MAX_OUTSIDE_NATS)
 
     def _build_polynomials(self) -> Floats:

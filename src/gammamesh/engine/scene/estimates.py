@@ -17,6 +17,7 @@ from gammamesh.engine.geometry import build_grid
 from gammamesh.engine.hypotheses import IMPOSSIBLE, sum_logs
 from gammamesh.engine.scene.components import Component
 from gammamesh.engine.scene.fit import SceneFit
+from gammamesh.engine.scene.kernels import NEGLIGIBLE_NATS
 from gammamesh.engine.scene.priors import Kind
 from gammamesh.engine.scene.signatures import DIPOLE_INDEXES, RADIAL_SPACINGS
 
@@ -31,8 +32,11 @@ tell a position from its mirror image, so the others must give the second."""
 DIPOLE_SD = 0.1
 """[physics] Of each first harmonic, over all sources: cargo shields one side by up to a third."""
 
+GRID_SLOT_COUNT = 48
+"""[physics] A source's nearest detectors hold all that the counts say of its position."""
+
 _OFFSETS = build_grid(*[np.linspace(-1, 1, 33)] * 2)
-_LOG_RATIOS = np.linspace(-1.5, 1.5, 41)
+_LOG_RATIOS, _ONES = np.linspace(-1.5, 1.5, 41), np.ones(len(_OFFSETS))
 
 
 def estimate_source(fit: SceneFit, component: Component) -> JointEstimate:
@@ -78,19 +82,22 @@ def integrate_source(fit: SceneFit, source: Component) -> JointEstimate:
     joint, window = estimate_source(fit, source), fit.window
     (start_s, end_s), *later = source.changes
     geometry, index = window.detectors.geometry, int(window.axis.edges_s[:-2].searchsorted(start_s))
-    nats = np.sort(fit.information[index, index] * joint.signal**2 / 2)
+    nats = np.sort(fit.precisions[index] * joint.signal**2 / 2)
     is_normal = measure_presence(fit, source, 0) > NORMAL_NATS and nats[:-2].sum() > UNIMODAL_NATS
     if later or start_s != end_s or is_normal:
         return joint
     points_m = source.point + geometry.spacing_m * _OFFSETS
-    others = SceneFit(window, [other for other in fit.scene if other is not source], [source])
-    templates = geometry.compute_responses(points_m).astype(np.float32)
-    scores, precisions = others.project_templates(templates, index)
+    local_window, scene = fit.freeze_distant_components(source.point)
+    others = SceneFit(local_window, [other for other in scene if other is not source], [source])
+    slots = geometry.compute_distances_m(source.point).argsort()[:GRID_SLOT_COUNT]
+    templates = geometry.compute_responses(points_m, slots).astype(np.float32)
+    scores, precisions = others.project_templates(templates, index, slots)
     log_levels = source.log_levels[-1] + _LOG_RATIOS
-    levels = np.exp(log_levels)[:, None]
-    nats = levels * (scores - levels * precisions / 2)
-    nats += [window.priors[Kind.SOURCE].evaluate_level(x)[:1] for x in log_levels.tolist()]
-    weights = np.exp(nats - nats.max())
+    levels, prior = np.exp(log_levels), window.priors[Kind.SOURCE]
+    priors = [prior.evaluate_level(log_level)[0] for log_level in log_levels.tolist()]
+    nats = np.column_stack([levels, -(levels**2) / 2, priors]) @ (scores, precisions, _ONES)
+    nats -= nats.max()
+    weights = np.exp(np.maximum(nats, -NEGLIGIBLE_NATS, out=nats), out=nats)
     weights /= weights.sum()
     center_m, log_level = weights.sum(axis=0) @ points_m, float(weights.sum(axis=1) @ log_levels)
     radius_m = compute_radius_m(points_m - center_m, weights.sum(axis=0))
@@ -149,6 +156,4 @@ def measure_presence(fit: SceneFit, source: Component, last_s: int) -> float:
     bins = np.arange(min(first, len(edges_s) - 1), min(max(first, last) + 1, len(edges_s)))
     rates_cps = fit.posteriors[fit.scene.index(source)].linearization.rates_cps
     rates_cps = math.exp(source.log_levels[-1]) * rates_cps
-    return float(
-        (fit.scores[bins] @ rates_cps + fit.information[bins, bins] @ rates_cps**2 / 2).min()
-    )
+    return float((fit.scores[bins] @ rates_cps + fit.precisions[bins] @ rates_cps**2 / 2).min())

@@ -1,16 +1,27 @@
 """The joint fit of a scene's components: Gauss-Newton steps on one Laplace integral."""
 
 import copy
-import itertools
+import math
 from collections.abc import Sequence
+from functools import cached_property
 
 import numpy as np
-from scipy.linalg import lapack
+from scipy.linalg import blas, lapack
 
-from gammamesh.engine.arrays import Floats, Singles
+from gammamesh.engine.arrays import Floats, Indexes, Point, Singles
 from gammamesh.engine.pacing import offer_pause
-from gammamesh.engine.scene.components import Component, Linearization, Posterior
-from gammamesh.engine.scene.kernels import absorb_steps, compute_gram, multiply_profile
+from gammamesh.engine.scene.components import Component, Posterior
+from gammamesh.engine.scene.kernels import (
+    DIAGONAL,
+    FIRST_TERM,
+    absorb_steps,
+    compute_gram,
+    multiply_steps,
+    project_steps,
+    reserve_terms,
+    sum_steps,
+)
+from gammamesh.engine.scene.linearization import Linearization
 from gammamesh.engine.scene.priors import ABSENT, Kind
 from gammamesh.engine.scene.window import Window
 
@@ -19,6 +30,10 @@ CONVERGED_NATS, CONVERGED_SHARE = 0.1, 0.08
 
 COMPONENTS_PER_FIT = 8
 """[spec] A fit of more components counts as several, in proportion to its cost."""
+
+LOCAL_SPACINGS, LOCAL_SHARE = 4.0, 0.02
+"""[tuned] A move refits the components within this distance, and those that add this share of the
+background at its center."""
 
 MIN_DAMPING = 0.2
 """[tuned] Each step that loses halves the damping, and a fit ends below this."""
@@ -32,7 +47,7 @@ class SceneFit:
 
     With g the gradient and H the Gauss-Newton Hessian of all parameters, it is the log of
     likelihood times prior, less log|H| / 2, with the rain field at its optimum. `pending_nats`
-    is what the step H^-1 g is expected to add. `scores` and `information` are those of further
+    is what the step H^-1 g is expected to add. `scores` are those of further
     steps of the rates, given the scene. `posteriors` has an item for each component.
     The `removed` components leave only the typical scatter of sources with their rates.
     """
@@ -42,97 +57,148 @@ class SceneFit:
     ) -> None:
         offer_pause()
         window.work.fit_count += max(len(scene) / COMPONENTS_PER_FIT, 1)
-        self.window, self.scene = window, list(scene)
+        self.window, self.scene, self._fitted = window, list(scene), tuple(scene)
         parts = [component.linearize(window) for component in scene]
-        profiles = np.vstack([window.profiles, *(part.profiles for part in parts)])
-        first_rows = np.cumsum([len(window.profiles), *(len(part.profiles) for part in parts)])
-        rows = [part.rows + first for part, first in zip(parts, first_rows, strict=False)]
-        self._rows = np.concatenate([window.rows, *rows])
-        self._columns = np.vstack([window.columns, *(part.columns for part in parts)])
-        # The first profiles are the unit steps, so their products are the information itself.
-        self._products = np.empty((len(profiles), *window.scores.shape))
-        self.information = information = self._products[: window.axis.bin_count]
-        information[:], scores = window.information, window.scores.copy()
-        nats = sum(part.nats for part in parts) - 0.5 * np.log(window.variances).sum()
+        absent = [component.linearize(window) for component in removed]
+        self._information, scores, nats = _absorb_components(window, parts, absent)
+        profiles, rows, first_rows = [window.profiles], [window.rows], [len(window.profiles)]
         for part in parts:
-            nats += _absorb_component(information, scores, part)
-        for part in (component.linearize(window) for component in removed):
-            variances = (window.priors[Kind.SOURCE].scatter_sd * part.rates_cps) ** 2
-            absorb_steps(information, scores, part.profiles[0], 0 * variances, variances)
-        for row in range(len(information), len(profiles)):
-            multiply_profile(information, profiles[row], self._products[row])
+            profiles.append(part.profiles)
+            rows.append(part.rows + first_rows[-1])
+            first_rows.append(first_rows[-1] + len(part.profiles))
+        columns = np.concatenate([window.columns, *[part.columns for part in parts]])
+        self._steps = steps = np.concatenate(profiles), np.concatenate(rows), columns
 
-        field_count = len(window.rows)
-        hessian = compute_gram(self._products, profiles, self._rows, self._columns)
-        precisions = np.concatenate([1 / window.variances, *(part.precisions for part in parts)])
-        gradient = np.concatenate([np.zeros(field_count), *(part.gradient for part in parts)])
-        gradient += ((profiles @ scores)[self._rows] * self._columns).sum(axis=1)
-        hessian += np.diag(precisions + 1e-9 * hessian.diagonal())
+        field_count, known_count = len(window.rows), len(window.gram)
+        hessian, slot_precisions = compute_gram(self._information, *steps, known_count)
+        hessian[:known_count, :known_count] = window.reduce_gram(self._information)
+        diagonal = hessian.ravel()[:: len(hessian) + 1]
+        diagonal *= 1 + 1e-9
+        diagonal += np.concatenate([1 / window.variances, *[part.precisions for part in parts]])
+        gradient = project_steps(scores, *steps).sum(axis=1)
+        gradient += np.concatenate([np.zeros(field_count), *[part.gradient for part in parts]])
         factor, status = lapack.dpotrf(hessian, lower=True)
-        if status or not np.isfinite(factor.diagonal()).all():
+        if status or not math.isfinite(factor.trace()):
             factor, gradient, nats = np.eye(len(hessian)), np.zeros(len(hessian)), ABSENT
-        self._whitener: Floats = lapack.dtrtri(factor, lower=True)[0]
-        whitened = self._whitener @ gradient
-        step = whitened @ self._whitener
-        self.pending_nats = 0.5 * float(np.sum(whitened[field_count:] ** 2))
-        shifts = (self._rows == np.arange(len(self._products))[:, None]) * step @ self._columns
-        self.scores: Floats = scores - np.einsum("tn,tbn->bn", shifts, self._products)
+        self._factor: Floats = factor
+        whitened = blas.dtrsv(factor, gradient, lower=True)
+        step = blas.dtrsv(factor, whitened, lower=True, trans=1)
+        field, pending = whitened[:field_count], whitened[field_count:]
+        self.pending_nats = float(pending @ pending) / 2
+        nats += float(field @ field / 2 - np.log(factor.diagonal()).sum())
+        self._untimed_nats = nats + window.field_nats + sum(part.nats for part in parts)
+        ones = np.ones(len(scores))
+        scores -= multiply_steps(self._information, ones, sum_steps(*steps, step))
+        self.scores: Floats = scores
 
-        firsts = np.cumsum([field_count, *(len(part.rows) for part in parts)]).tolist()
-        indexes = itertools.starmap(slice, itertools.pairwise(firsts))
-        self.posteriors = [
-            Posterior(
-                window, scene, part, information, self.scores, step[own], self._whitener[:, own]
-            )
-            for part, own in zip(parts, indexes, strict=True)
-        ]
-        timings = [c.retime(item) for c, item in zip(scene, self.posteriors, strict=True)]
-        self._retimed = [component for _, component in timings]
-        self.is_timed = all(new is old for new, old in zip(self._retimed, scene, strict=True))
-        nats += sum(timing_nats for timing_nats, _ in timings)
-        nats += 0.5 * np.sum(whitened[:field_count] ** 2) - np.log(factor.diagonal()).sum()
-        self.nats = float(nats)
+        self._leakages: dict[int, tuple[Floats, Floats]] = {}
+        self.posteriors: list[Posterior] = []
+        if parts:  # their covariance needs only the trailing block of the factor
+            whitener = lapack.dtrtri(factor[field_count:, field_count:], lower=True)[0]
+            step, first = step[field_count:], 0
+            for part, row in zip(parts, first_rows, strict=False):
+                own = slice(first, first := first + len(part.rows))
+                shared = window, self._fitted, part, self._information, scores
+                self.posteriors.append(
+                    Posterior(*shared, step[own], whitener[:, own], slot_precisions[row])
+                )
+
+    @cached_property
+    def _timings(self) -> list[tuple[float, Component]]:
+        return list(map(Component.retime, self._fitted, self.posteriors))
+
+    @cached_property
+    def nats(self) -> float:
+        return self._untimed_nats + sum(timing_nats for timing_nats, _ in self._timings)
+
+    @property
+    def is_timed(self) -> bool:
+        return all(new is old for (_, new), old in zip(self._timings, self._fitted, strict=True))
+
+    @cached_property
+    def precisions(self) -> Floats:
+        """The information [bins, slots] of a further step at each bin, given the scene."""
+        terms = self._information[FIRST_TERM:]
+        return self._information[DIAGONAL] - np.einsum("tbn,tbn->bn", terms, terms)
 
     def update_scene(self, damping: float) -> list[Component]:
         """Return the scene after a retiming and a Gauss-Newton step."""
         return [
             component.apply_step(posterior, damping)
-            for component, posterior in zip(self._retimed, self.posteriors, strict=True)
+            for (_, component), posterior in zip(self._timings, self.posteriors, strict=True)
         ]
 
-    def freeze_components(self, frozen: list[Component]) -> "SceneFit":
-        """Return the fit of the other components, in a window that holds `frozen` as they are."""
-        if not frozen:
-            return self
-        window = copy.copy(self.window)
-        window.information, window.scores = window.information.copy(), window.scores.copy()
-        window.frozen = frozen
-        for component, posterior in zip(self.scene, self.posteriors, strict=True):
-            if component in frozen:
-                _absorb_component(window.information, window.scores, posterior.linearization)
-        return SceneFit(window, [c for c in self.scene if c not in frozen])
+    def localize_fit(self, center: Point) -> "SceneFit":
+        """Return the fit of the components that a move at `center` can affect."""
+        window, scene = self.freeze_distant_components(center)
+        return self if window is self.window else SceneFit(window, scene)
 
-    def project_templates(self, templates: Floats | Singles, index: int) -> tuple[Floats, Floats]:
+    def freeze_distant_components(self, center: Point) -> tuple[Window, list[Component]]:
+        """Return a window that holds those far from `center` as they are, and the other ones."""
+        detectors = self.window.detectors
+        slot = detectors.find_nearest_slot(center)
+        frozen = {
+            c: posterior.linearization
+            for c, posterior in zip(self.scene, self.posteriors, strict=True)
+            if math.dist(c.point, center) > LOCAL_SPACINGS * detectors.spacing_m
+            and math.exp(c.log_levels.max()) * abs(posterior.linearization.rates_cps[slot])
+            < LOCAL_SHARE * detectors.levels_cps[slot]
+        }
+        if not frozen:
+            return self.window, self.scene
+        window = copy.copy(self.window)
+        window.information, window.scores, _ = _absorb_components(window, [*frozen.values()], [])
+        window.gram, window.frozen = self.window.reduce_gram(window.information), list(frozen)
+        return window, [c for c in self.scene if c not in frozen]
+
+    def project_templates(
+        self, templates: Floats | Singles, index: int, slots: Indexes | slice = slice(None)
+    ) -> tuple[Floats, Floats]:
         """Return the score and the information of each of `templates` as a step at bin `index`.
 
         All parameters are marginalized, so score / information estimates the template's level.
+        The templates' columns are `slots`, and they are 0 elsewhere.
         """
-        leakage = self._whitener @ (self._columns * self._products[self._rows, index])
-        precisions = templates**2 @ self.information[index, index]
-        precisions -= ((templates @ leakage.T.astype(templates.dtype)) ** 2).sum(axis=1)
-        return templates @ self.scores[index], precisions.clip(1e-12)
+        if index not in self._leakages:
+            self._leakages[index] = self._compute_leakage(self.window.profiles[index])
+        precisions, leakage = self._leakages[index]
+        leaked = templates @ leakage[slots].astype(templates.dtype, copy=False)
+        precisions = templates**2 @ precisions[slots].astype(templates.dtype, copy=False)
+        precisions = np.maximum(precisions - np.vecdot(leaked, leaked), 1e-12, dtype=float)
+        scores = templates @ self.scores[index, slots].astype(templates.dtype, copy=False)
+        return scores.astype(float, copy=False), precisions
 
     def compute_gram(self, templates: Floats, profile: Floats) -> tuple[Floats, Floats]:
         """Return the scores of `templates` with the steps `profile`, and their information."""
-        products = np.einsum("b,tbn->tn", profile, self._products)
-        leakage = templates @ (self._whitener @ (self._columns * products[self._rows])).T
-        gram = templates * (profile @ products[: len(profile)]) @ templates.T - leakage @ leakage.T
+        precisions, leakage = self._compute_leakage(profile)
+        leaked = templates @ leakage
+        gram = templates * precisions @ templates.T - leaked @ leaked.T
         return templates @ (profile @ self.scores), gram
 
+    def _compute_leakage(self, profile: Floats) -> tuple[Floats, Floats]:
+        """Return p [slots] and L [slots, parameters] of further steps `profile`.
 
-def _absorb_component(information: Floats, scores: Floats, part: Linearization) -> float:
-    variances = part.scatter_variances * part.rates_cps**2
-    return absorb_steps(information, scores, part.profiles[0], part.rates_cps, variances)
+        Their information between the slots is diag(p) - L L', with all parameters marginalized.
+        """
+        products = multiply_steps(self._information, profile, np.ones((1, self.scores.shape[1])))
+        couplings = project_steps(products, *self._steps)
+        leakage = blas.dtrsm(1.0, self._factor, couplings.T, side=1, lower=True, trans_a=1)
+        return profile @ products, leakage
+
+
+def _absorb_components(
+    window: Window, parts: list[Linearization], removed: list[Linearization]
+) -> tuple[Floats, Floats, float]:
+    """Return the information and the scores given `parts`, and the log Bayes factor of those."""
+    information = reserve_terms(window.information, len(parts) + len(removed))
+    scores, end, nats = window.scores.copy(), len(window.information), 0.0
+    for part in parts:
+        variances, end = part.scatter_variances * part.rates_cps**2, end + 1
+        nats += absorb_steps(information[:end], scores, part.profiles[0], part.rates_cps, variances)
+    for part in removed:
+        variances, end = (window.priors[Kind.SOURCE].scatter_sd * part.rates_cps) ** 2, end + 1
+        absorb_steps(information[:end], scores, part.profiles[0], 0 * variances, variances)
+    return information, scores, nats
 
 
 def _has_same_scales(one: Component, other: Component) -> bool:

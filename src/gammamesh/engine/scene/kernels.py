@@ -2,12 +2,27 @@
 
 All work in step space: row b of a [bins, slots] array is the change of a rate at the start of bin
 b. For each slot, the log likelihood ratio of further steps a [bins] is a's - a'Ia / 2, with the
-`scores` s [bins, slots] and the `information` I [bins, bins, slots].
+`scores` s [bins, slots] and the information I [bins, bins].
+
+I is never formed. An `information` array [FIRST_TERM + terms, bins, slots] holds its factors:
+I = W - sum(v v') over the terms v. W is the information of a random walk, which is semiseparable:
+W[b, c] = information[DIAGONAL, c] prod(information[DECAY, b:c]) for b <= c.
+So a product with I costs bins x terms for each slot, and not bins x bins (journal/scene-cpu.md).
 """
+
+import math
 
 import numpy as np
 
 from gammamesh.engine.arrays import Floats, Indexes, compile_kernel
+
+DECAY, DIAGONAL, FIRST_TERM = range(3)
+
+NEGLIGIBLE_SHARE = 1e-6
+"""[spec] `sum_information` omits a slot's term if its trace is less than this share of that sum."""
+
+NEGLIGIBLE_NATS = 25.0
+"""[spec] A hypothesis that trails the best one by more adds nothing to their sum."""
 
 
 @compile_kernel
@@ -20,38 +35,68 @@ def compute_step_information(
     the recursion of de Jong and Penzer (Diagnosing shocks in time series, JASA 93, 1998).
     """
     bin_count, slot_count = rates.shape
-    information = np.empty((bin_count, bin_count, slot_count))
-    scores, kept = np.empty((bin_count, slot_count)), np.empty((bin_count, slot_count))
+    information, scores = np.empty((FIRST_TERM, bin_count, slot_count)), np.empty(rates.shape)
+    decays, diagonal = information[DECAY], information[DIAGONAL]
     for slot in range(slot_count):
         mean = variance = 0.0
         for index in range(bin_count):
             variance += variances[index, slot]
-            kept[index, slot] = 1 / (1 + weights[index, slot] * variance)
-            information[index, index, slot] = weights[index, slot] * kept[index, slot]
-            scores[index, slot] = information[index, index, slot] * (rates[index, slot] - mean)
+            decays[index, slot] = 1 / (1 + weights[index, slot] * variance)
+            diagonal[index, slot] = weights[index, slot] * decays[index, slot]
+            scores[index, slot] = diagonal[index, slot] * (rates[index, slot] - mean)
             mean += variance * scores[index, slot]
-            variance *= kept[index, slot]
+            variance *= decays[index, slot]
     for index in range(bin_count - 2, -1, -1):
         for slot in range(slot_count):
-            scores[index, slot] += kept[index, slot] * scores[index + 1, slot]
-            following = information[index + 1, index + 1, slot]
-            information[index, index, slot] += kept[index, slot] ** 2 * following
-        for later in range(index + 1, bin_count):
-            for slot in range(slot_count):
-                value = kept[index, slot] * information[index + 1, later, slot]
-                information[index, later, slot] = information[later, index, slot] = value
+            scores[index, slot] += decays[index, slot] * scores[index + 1, slot]
+            diagonal[index, slot] += decays[index, slot] ** 2 * diagonal[index + 1, slot]
     return information, scores
 
 
 @compile_kernel
-def multiply_profile(information: Floats, profile: Floats, out: Floats) -> None:
-    """Set `out` [bins, slots] to I `profile`. Bins without a step cost nothing."""
+def multiply_steps(information: Floats, profile: Floats, scales: Floats) -> Floats:
+    """Return I a [bins, slots] for a = `profile` [bins] x `scales` [bins, or 1 for all, slots]."""
+    _, bin_count, slot_count = information.shape
+    decays, diagonal, last = information[DECAY], information[DIAGONAL], len(scales) - 1
+    products, totals = np.empty((bin_count, slot_count)), np.zeros(slot_count)
+    for index in range(bin_count - 1, -1, -1):
+        row, step = scales[min(index, last)], profile[index]
+        for slot in range(slot_count):
+            total = diagonal[index, slot] * step * row[slot] + decays[index, slot] * totals[slot]
+            products[index, slot] = totals[slot] = total
+    totals[:] = 0
+    for index in range(1, bin_count):
+        row, step = scales[min(index - 1, last)], profile[index - 1]
+        for slot in range(slot_count):
+            totals[slot] = decays[index - 1, slot] * (totals[slot] + step * row[slot])
+            products[index, slot] += diagonal[index, slot] * totals[slot]
+    for term in information[FIRST_TERM:]:
+        totals[:] = 0
+        for index in range(bin_count):
+            row, step = scales[min(index, last)], profile[index]
+            for slot in range(slot_count if step != 0 else 0):
+                totals[slot] += term[index, slot] * step * row[slot]
+        for index in range(bin_count):
+            for slot in range(slot_count):
+                products[index, slot] -= term[index, slot] * totals[slot]
+    return products
+
+
+def reserve_terms(information: Floats, count: int) -> Floats:
+    """Return a copy of `information` with `count` further terms, for `absorb_steps` to set."""
+    extended = np.empty((len(information) + count, *information.shape[1:]))
+    extended[: len(information)] = information
+    return extended
+
+
+@compile_kernel
+def _sum_bins(profile: Floats, values: Floats, out: Floats) -> None:
+    """Set `out` [slots] to `profile` [bins] @ `values`. A bin without a step costs nothing."""
     out[:] = 0
     for index in range(len(profile)):
-        if profile[index] != 0:
-            for other in range(len(profile)):
-                for slot in range(out.shape[1]):
-                    out[other, slot] += profile[index] * information[index, other, slot]
+        step = profile[index]
+        for slot in range(len(out) if step != 0 else 0):
+            out[slot] += step * values[index, slot]
 
 
 @compile_kernel
@@ -61,56 +106,153 @@ def absorb_steps(
     """Marginalize the steps `profile` [bins] times N(`means`, `variances`) [slots], in place.
 
     With q = a'Ia, r = a's - mean q and g = variance / (1 + variance q) for the profile a,
-    s -= (mean + g r) Ia and I -= g Ia a'I. Return the log Bayes factor of that term:
-    sum(mean (a's + r) + g r^2 - log(1 + variance q)) / 2.
+    s -= (mean + g r) Ia, and the last term of `information` is set to sqrt(g) Ia. Return the log
+    Bayes factor of those steps: sum(mean (a's + r) + g r^2 - log(1 + variance q)) / 2.
     """
     bin_count, slot_count = scores.shape
-    products = np.empty((bin_count, slot_count))
-    multiply_profile(information, profile, products)
-    precisions, totals = np.zeros(slot_count), np.zeros(slot_count)
-    for index in range(bin_count):
-        for slot in range(slot_count):
-            precisions[slot] += profile[index] * products[index, slot]
-            totals[slot] += profile[index] * scores[index, slot]
-    gains, shifts, scaled = np.empty(slot_count), np.empty(slot_count), np.empty(slot_count)
-    nats = 0.0
+    products = multiply_steps(information[:-1], profile, np.ones((1, slot_count)))
+    precisions, totals = np.empty(slot_count), np.empty(slot_count)
+    _sum_bins(profile, products, precisions)
+    _sum_bins(profile, scores, totals)
+    roots, shifts, nats = np.empty(slot_count), np.empty(slot_count), 0.0
     for slot in range(slot_count):
         ratio = variances[slot] * max(precisions[slot], 0.0)
-        residual = totals[slot] - means[slot] * precisions[slot]
-        gains[slot] = variances[slot] / (1 + ratio)
-        shifts[slot] = means[slot] + gains[slot] * residual
-        nats += means[slot] * totals[slot] + shifts[slot] * residual - np.log1p(ratio)
+        residual, gain = (
+            totals[slot] - means[slot] * precisions[slot],
+            variances[slot] / (1 + ratio),
+        )
+        roots[slot], shifts[slot] = math.sqrt(gain), means[slot] + gain * residual
+        nats += means[slot] * totals[slot] + shifts[slot] * residual - math.log1p(ratio)
+    term = information[-1]
     for index in range(bin_count):
         for slot in range(slot_count):
             scores[index, slot] -= shifts[slot] * products[index, slot]
-            scaled[slot] = gains[slot] * products[index, slot]
-        for other in range(bin_count):
-            for slot in range(slot_count):
-                information[index, other, slot] -= scaled[slot] * products[other, slot]
+            term[index, slot] = roots[slot] * products[index, slot]
     return nats / 2
 
 
 @compile_kernel
-def compute_gram(products: Floats, profiles: Floats, rows: Indexes, columns: Floats) -> Floats:
-    """Return the lower triangle of the information between all parameters.
+def project_steps(values: Floats, profiles: Floats, rows: Indexes, columns: Floats) -> Floats:
+    """Return the product [parameters, slots] of each parameter's steps with `values` [bins, slots].
 
     The steps of parameter p are `profiles[rows[p]]` x `columns[p]`, with equal `rows` adjacent.
-    `products` [profiles, bins, slots] holds I times each profile.
     """
-    count, bin_count, slot_count = len(rows), profiles.shape[1], columns.shape[1]
-    gram, weighted = np.zeros((count, count)), np.empty(slot_count)
-    for p in range(count):
-        for q in range(p + 1):
-            if q == 0 or rows[q] != rows[q - 1]:
-                weighted[:] = 0
-                for index in range(bin_count):
-                    coefficient = profiles[rows[q], index]
-                    if coefficient != 0:
-                        for slot in range(slot_count):
-                            product = products[rows[p], index, slot] * columns[p, slot]
-                            weighted[slot] += coefficient * product
-            total = 0.0
+    products, totals = np.empty(columns.shape), np.empty(columns.shape[1])
+    for index in range(len(rows)):
+        if index == 0 or rows[index] != rows[index - 1]:
+            _sum_bins(profiles[rows[index]], values, totals)
+        for slot in range(len(totals)):
+            products[index, slot] = totals[slot] * columns[index, slot]
+    return products
+
+
+@compile_kernel
+def compute_gram(
+    information: Floats, profiles: Floats, rows: Indexes, columns: Floats, first: int
+) -> tuple[Floats, Floats]:
+    """Return the information between the parameters of `project_steps`, and each profile's a'Ia.
+
+    Those are a lower triangle and [profiles, slots]. Both are 0 for parameters before `first`.
+    """
+    count, ones = len(rows), np.ones((1, columns.shape[1]))
+    gram, precisions = np.zeros((count, count)), np.zeros((len(profiles), columns.shape[1]))
+    for end in range(first + 1, count + 1):
+        if end == count or rows[end] != rows[first]:
+            profile = profiles[rows[first]]
+            products = multiply_steps(information, profile, ones)
+            _sum_bins(profile, products, precisions[rows[first]])
+            couplings = project_steps(products, profiles, rows[:end], columns[:end])
+            block = np.dot(columns[first:end], couplings.T)
+            for index in range(first, end):
+                for other in range(index + 1):
+                    gram[index, other] = block[index - first, other]
+            first = end
+    return gram, precisions
+
+
+@compile_kernel
+def sum_steps(profiles: Floats, rows: Indexes, columns: Floats, values: Floats) -> Floats:
+    """Return the steps [bins, slots] that the parameters of `project_steps` make at `values`."""
+    bin_count, slot_count = profiles.shape[1], columns.shape[1]
+    steps, totals = np.zeros((bin_count, slot_count)), np.zeros(slot_count)
+    for index in range(len(rows)):
+        value = values[index]
+        for slot in range(slot_count):
+            totals[slot] += value * columns[index, slot]
+        if index + 1 == len(rows) or rows[index + 1] != rows[index]:
+            for other in range(bin_count):
+                step = profiles[rows[index], other]
+                for slot in range(slot_count if step != 0 else 0):
+                    steps[other, slot] += step * totals[slot]
+            totals[:] = 0
+    return steps
+
+
+@compile_kernel
+def sum_information(information: Floats, scales: Floats) -> Floats:
+    """Return the sum [bins, bins] of I over the slots, each times the square of its `scales`."""
+    _, bin_count, slot_count = information.shape
+    decays, diagonal = information[DECAY], information[DIAGONAL]
+    total, weights, trace = np.empty((bin_count, bin_count)), np.empty(slot_count), 0.0
+    for index in range(bin_count):
+        for slot in range(slot_count):
+            weights[slot] = scales[slot] ** 2
+        for other in range(index, bin_count):
+            value = 0.0
             for slot in range(slot_count):
-                total += weighted[slot] * columns[q, slot]
-            gram[p, q] = total
-    return gram
+                value += weights[slot] * diagonal[other, slot]
+                weights[slot] *= decays[other, slot]
+            total[index, other] = total[other, index] = value
+        trace += total[index, index]
+    vectors, count = np.empty((len(information) * slot_count, bin_count)), 0
+    for term in information[FIRST_TERM:]:
+        weights[:] = 0
+        for index in range(bin_count):
+            for slot in range(slot_count):
+                weights[slot] += term[index, slot] ** 2
+        for slot in range(slot_count):
+            if weights[slot] * scales[slot] ** 2 > NEGLIGIBLE_SHARE * trace:
+                for index in range(bin_count):
+                    vectors[count, index] = scales[slot] * term[index, slot]
+                count += 1
+    if count:
+        removed = np.dot(vectors[:count].T, vectors[:count])
+        for index in range(bin_count):
+            for other in range(bin_count):
+                total[index, other] -= removed[index, other]
+    return total
+
+
+@compile_kernel
+def score_timings(
+    gram: Floats,
+    scores: Floats,
+    pairs: Indexes,
+    scales: Floats,
+    priors: Floats,
+    present: int,
+    jump: float,
+    jump_variance: float,
+) -> tuple[int, float]:
+    """Return the likeliest timing of a change by `jump`, and the log of the sum of all over it.
+
+    Timing t has the steps `scales[t]` (b[i] - b[j]) for i, j = `pairs[t]`, where the basis b has
+    the information `gram`, and the `scores` given the `present` timing. Each may change the jump,
+    with `jump_variance`.
+    """
+    totals, gains, best = np.empty(len(scores)), np.empty(len(priors)), 0
+    for row in range(len(scores)):
+        shared = gram[pairs[present, 0], row] - gram[pairs[present, 1], row]
+        totals[row] = scores[row] + jump * scales[present] * shared
+    for index in range(len(priors)):
+        one, other, scale = pairs[index, 0], pairs[index, 1], scales[index]
+        total = scale * (totals[one] - totals[other])
+        precision = scale**2 * (gram[one, one] - 2 * gram[one, other] + gram[other, other])
+        gain = (total - jump * precision) ** 2 * jump_variance / (1 + jump_variance * precision)
+        gains[index] = priors[index] + jump * total + (gain - jump**2 * precision) / 2
+        best = index if gains[index] > gains[best] else best
+    odds = 0.0
+    for gain in gains:
+        if gain > gains[best] - NEGLIGIBLE_NATS:
+            odds += math.exp(gain - gains[best])
+    return best, math.log(odds)

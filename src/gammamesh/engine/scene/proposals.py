@@ -115,21 +115,17 @@ class Proposer:
         if center is not None:
             is_near = np.hypot(*(points_m - center).T) < NEIGHBOR_SPACINGS * spacing_m
             points_m, templates, squares = points_m[is_near], templates[is_near], squares[is_near]
-        precisions = np.einsum("bbn->nb", fit.information)[:, 1:].clip(1e-12).astype(np.float32)
-        sigmas = (
-            templates @ fit.scores[1:].T.astype(np.float32) / np.sqrt(squares @ precisions + 1e-30)
-        )
-        magnitudes, edges_s = np.abs(sigmas), fit.window.axis.edges_s[1:-1]
+        precisions = fit.precisions[1:].T.clip(1e-12).astype(np.float32)
+        sds = np.sqrt(squares @ precisions + 1e-30)
+        sigmas = templates @ fit.scores[1:].T.astype(np.float32) / sds
+        magnitudes, edges_s = np.abs(sigmas), fit.window.axis.edges_s[1:-1].tolist()
         onsets_s = sorted({c.changed_s for c in fit.scene if c.is_active_source and center is None})
-        for column in np.flatnonzero(np.isin(edges_s, onsets_s[-MAX_ONSET_COUNT:])).tolist():
-            scores, marginal = fit.project_templates(templates, column + 1)
-            masked = scores / np.sqrt(
-                np.maximum(marginal, MIN_KEPT_SHARE * (squares @ precisions[:, column]))
-            )
-            sigmas[:, column] = np.where(masked > 0, masked, sigmas[:, column])
-            magnitudes[:, column] = np.abs(sigmas[:, column]) + (
-                PEAK_SIGMAS - MASKED_PEAK_SIGMAS
-            ) * (masked > 0)
+        for column in (edges_s.index(s) for s in onsets_s[-MAX_ONSET_COUNT:] if s in edges_s):
+            rows = np.flatnonzero(sigmas[:, column] > MASKED_PEAK_SIGMAS * MIN_KEPT_SHARE**0.5)
+            scores, marginal = fit.project_templates(templates[rows], column + 1)
+            masked = scores / np.sqrt(np.maximum(marginal, MIN_KEPT_SHARE * sds[rows, column] ** 2))
+            sigmas[rows, column] = masked
+            magnitudes[rows, column] = masked + PEAK_SIGMAS - MASKED_PEAK_SIGMAS
         while magnitudes.size and magnitudes.flat[peak := int(magnitudes.argmax())] > PEAK_SIGMAS:
             cell, index = divmod(peak, sigmas.shape[1])
             point = points_m.item(cell, 0), points_m.item(cell, 1)

@@ -39,10 +39,6 @@ and sources without a key, are revised beyond that count."""
 MAX_COMPONENT_COUNT = 24
 """[spec] Bounds the cost of a fit, and the size of a checkpoint."""
 
-LOCAL_SPACINGS, LOCAL_SHARE = 4.0, 0.02
-"""[tuned] A move refits the components within this distance, and those that add this share of the
-background at its center."""
-
 MAX_REBUILT_COUNT, MAX_SPLIT_COUNT = 3, 3
 """[tuned] The most neighbors that a revision rebuilds, and the most parts of a split source."""
 
@@ -124,20 +120,6 @@ class Search:
             for c in fit.scene
         )
 
-    def _localize(self, fit: SceneFit, center: Point) -> SceneFit:
-        """Return `fit` with the components frozen that a move at `center` cannot affect."""
-        detectors = self._window.detectors
-        slot = detectors.find_nearest_slot(center)
-        return fit.freeze_components(
-            [
-                c
-                for c, posterior in zip(fit.scene, fit.posteriors, strict=True)
-                if math.dist(c.point, center) > LOCAL_SPACINGS * self._spacing_m
-                and math.exp(c.log_levels.max()) * abs(posterior.linearization.rates_cps[slot])
-                < LOCAL_SHARE * detectors.levels_cps[slot]
-            ]
-        )
-
     def _accept_move(self, fit: SceneFit, local: SceneFit, rival: SceneFit) -> SceneFit | None:
         """Return `fit` with the scene of `rival` in place of that of `local`, if that gains."""
         if local is not fit:
@@ -153,7 +135,7 @@ class Search:
             if abs(peak.sigmas) < SUSPECT_SIGMAS and not self._is_onset(fit, peak):
                 self._store_rejection(peak, SUSPECT_SIGMAS, None)  # as most peaks of noise are
                 continue
-            local = self._localize(fit, peak.point)
+            local = fit.localize_fit(peak.point)
             best, source = self._fit_births(local, peak, None, 0.0, is_new=True)
             if best and best.nats > local.nats and (grown := self._accept_move(fit, local, best)):
                 return grown
@@ -235,7 +217,7 @@ class Search:
 
     def _revise(self, whole: SceneFit, component: Component) -> SceneFit:
         """Return the best of `whole` and the rivals of `component`, and set when that is due."""
-        fit = self._localize(whole, component.point)
+        fit = whole.localize_fit(component.point)
         best, gain, margin = fit, MIN_GAIN_NATS, math.inf
         for scene, excluded_kind, is_absent in self._list_starts(fit, component):
             rivals, bound = self._rebuild(fit, scene, component.point, excluded_kind)

@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from gammamesh.engine.arrays import Floats
+from gammamesh.engine.arrays import Floats, compile_kernel
 from gammamesh.engine.scene.detectors import Detectors
 from gammamesh.engine.scene.priors import Kind
 
@@ -49,23 +49,49 @@ def compute_source_signature(detectors: Detectors, shape: Floats, beam_sd: float
     `shape` is x_m, y_m, a1, a2, the c_k and the s_k. r is the range in RADIAL_SPACINGS from
     PIVOT_SPACINGS. The harmonic k has a prior standard deviation of `beam_sd` / k.
     """
-    x, y = (detectors.points_m - shape[:2]).T
-    squares_m2, unit_m = x * x + y * y, RADIAL_SPACINGS * detectors.spacing_m
-    ranges_m = np.sqrt(squares_m2 + detectors.heights_m**2)
-    radial = (ranges_m - PIVOT_SPACINGS * detectors.spacing_m) / unit_m
-    angles = HARMONICS[:, None] * np.arctan2(y, x)
-    cosines, sines = np.cos(angles), np.sin(angles)
-    terms = np.vstack([radial, radial**2, cosines, sines])
-    cosine_terms, sine_terms = shape[4:].reshape(2, -1, 1)
-    decay_per_m = detectors.geometry.attenuation_per_m - (shape[2] + 2 * shape[3] * radial) / unit_m
-    slope = (2 / ranges_m + decay_per_m) / ranges_m
-    turn = HARMONICS @ (sine_terms * cosines - cosine_terms * sines)
-    turn /= squares_m2 + (CORE_SPACINGS * detectors.spacing_m) ** 2
-    return Signature(
-        detectors.compute_flux(ranges_m) * np.exp((shape[2:] @ terms).clip(-20, 20)),
-        np.vstack([slope * x + turn * y, slope * y - turn * x, terms]),
-        np.concatenate([RADIAL_SDS, beam_sd / HARMONICS, beam_sd / HARMONICS]),
-    )
+    geometry = detectors.geometry
+    constants = geometry.spacing_m, geometry.reference_m, geometry.attenuation_per_m
+    return Signature(*_evaluate_source(geometry.positions, *constants, shape, beam_sd))
+
+
+@compile_kernel
+def _evaluate_source(
+    positions: Floats,
+    spacing_m: float,
+    reference_m: float,
+    attenuation_per_m: float,
+    shape: Floats,
+    beam_sd: float,
+) -> tuple[Floats, Floats, Floats]:
+    """Each harmonic is the one before it, rotated by the bearing."""
+    slot_count, unit_m = len(positions), RADIAL_SPACINGS * spacing_m
+    rates_cps, slopes = np.empty(slot_count), np.empty((len(shape), slot_count))
+    for slot in range(slot_count):
+        x, y = positions[slot, 0] - shape[0], positions[slot, 1] - shape[1]
+        square_m2 = x * x + y * y
+        range_m = math.sqrt(square_m2 + positions[slot, 2] ** 2)
+        radial = (range_m - PIVOT_SPACINGS * spacing_m) / unit_m
+        slopes[2, slot], slopes[3, slot] = radial, radial**2
+        exponent, turn = shape[2] * radial + shape[3] * radial**2, 0.0
+        bearing = complex(x, y) * (1 / math.sqrt(square_m2)) if square_m2 > 0 else 1 + 0j
+        harmonic = 1 + 0j
+        for index in range(len(HARMONICS)):
+            harmonic *= bearing
+            cosine, sine = DIPOLE_INDEXES[0] + index, DIPOLE_INDEXES[1] + index
+            slopes[cosine, slot], slopes[sine, slot] = harmonic.real, harmonic.imag
+            exponent += shape[cosine] * harmonic.real + shape[sine] * harmonic.imag
+            turn += (index + 1) * (shape[sine] * harmonic.real - shape[cosine] * harmonic.imag)
+        turn /= square_m2 + (CORE_SPACINGS * spacing_m) ** 2
+        decay_per_m = attenuation_per_m - (shape[2] + 2 * shape[3] * radial) / unit_m
+        slope = (2 / range_m + decay_per_m) / range_m
+        slopes[0, slot], slopes[1, slot] = slope * x + turn * y, slope * y - turn * x
+        exponent = min(max(exponent, -20.0), 20.0) + (reference_m - range_m) * attenuation_per_m
+        rates_cps[slot] = positions[slot, 3] * (reference_m / range_m) ** 2 * math.exp(exponent)
+    sds = np.empty(SOURCE_TERM_COUNT)
+    sds[0], sds[1] = RADIAL_SDS
+    for index in range(2 * len(HARMONICS)):
+        sds[2 + index] = beam_sd / HARMONICS[index % len(HARMONICS)]
+    return rates_cps, slopes, sds
 
 
 def compute_patch_signature(detectors: Detectors, kind: Kind, shape: Floats) -> Signature:

@@ -6,7 +6,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from gammamesh.engine.arrays import Floats, Indexes, Span
+from gammamesh.engine.arrays import Floats, Indexes, Span, compile_kernel
 
 MIN_RAMP_S = 8
 """[tuned] A shorter ramp is a step."""
@@ -16,15 +16,18 @@ RAMP_LOG_RANGE = 5.0
 
 
 class Timings(NamedTuple):
-    """Every possible change: `spans_s` [changes, 2], `steps` [changes, bins] and its log mass.
+    """Every possible change: its `spans_s` [changes, 2] and its log mass.
 
-    The mass is the number of seconds that a change stands for. The first `step_count` are steps.
+    The mass is the number of seconds that a change stands for. The first `step_count` are sudden.
+    A change makes the steps `scales` (`basis[i]` - `basis[j]`) [bins], with its `pairs` i and j.
     """
 
     spans_s: Indexes
-    steps: Floats
     log_masses: Floats
     step_count: int
+    basis: Floats
+    pairs: Indexes
+    scales: Floats
 
 
 class TimeAxis:
@@ -39,23 +42,14 @@ class TimeAxis:
         self.centers_s = (edges_s[1:] + edges_s[:-1]) / 2
         self._widths_s = np.diff(edges_s)
         self._known_s = np.array([s for s in known_s if edges_s[1] < s < self.end_s], np.int64)
+        self.edge_set_s = set(edges_s.tolist())
         self._profiles: dict[tuple[Span, ...], Floats] = {}
         self._indexes: dict[Span, int] = {}
-
-    def build_ramps(self, spans_s: Indexes) -> Floats:
-        """Return the steps [spans, bins] of the bin means of a unit ramp over each of `spans_s`."""
-        ages_s, durations_s = self.edges_s - spans_s[:, :1], spans_s[:, 1:] - spans_s[:, :1]
-        integrals = np.minimum(ages_s.clip(0), durations_s) ** 2 / (2 * durations_s.clip(1))
-        integrals += (ages_s - durations_s).clip(0)
-        steps: Floats = np.diff(np.diff(integrals) / self._widths_s, prepend=0.0).round(12)
-        return steps
 
     def get_profiles(self, changes: tuple[Span, ...]) -> Floats:
         """Return the steps [len(`changes`) + 1, bins] of the indicator of each level."""
         if (profiles := self._profiles.get(changes)) is None:
-            first_s = int(self.edges_s[0])
-            ramps = self.build_ramps(np.array([(first_s, first_s), *changes]))
-            profiles = self._profiles[changes] = -np.diff(ramps, axis=0, append=0.0)
+            profiles = self._profiles[changes] = _build_profiles(self.edges_s, np.array(changes))
         return profiles
 
     def find_timing(self, span: Span) -> int:
@@ -64,38 +58,45 @@ class TimeAxis:
             self._indexes[span] = int(np.abs(self.timings.spans_s - span).sum(axis=1).argmin())
         return self._indexes[span]
 
-    def compute_precisions(self, information: Floats) -> Floats:
-        """Return a'Ia for the steps a of each of `timings`, with I the `information` [bins, bins].
-
-        A ramp is the difference of two that last to the end, so their products give all others.
-        """
-        times_s, starts, ends = self._ramp_indexes
-        steps, step_count = self.timings.steps, self.timings.step_count
-        gram = self._hinges @ information @ self._hinges.T
-        ramps = gram[starts, starts] - 2 * gram[starts, ends] + gram[ends, ends]
-        sudden = (steps[:step_count] @ information * steps[:step_count]).sum(axis=1)
-        return np.append(sudden, ramps / (times_s[ends] - times_s[starts]) ** 2)
-
-    @cached_property
-    def _ramp_indexes(self) -> tuple[Indexes, Indexes, Indexes]:
-        """The possible times of a change, and the indexes in them of each ramp's start and end."""
-        times_s = np.union1d(self.edges_s[1:], self._known_s)
-        starts, ends = np.nonzero(times_s - times_s[:, None] >= MIN_RAMP_S)
-        return times_s, starts, ends
-
-    @cached_property
-    def _hinges(self) -> Floats:
-        """The steps [times, bins] of a rate that grows by 1 each second, from each time on."""
-        ages_s = (self.edges_s - self._ramp_indexes[0][:, None]).clip(0)
-        hinges: Floats = np.diff(np.diff(ages_s**2 / 2) / self._widths_s, prepend=0.0)
-        return hinges
-
     @cached_property
     def timings(self) -> Timings:
-        times_s, starts, ends = self._ramp_indexes
+        """A ramp is the difference of two hinges: rates that grow by 1 in each second to the end.
+
+        The basis holds the hinges, and then the sudden changes. The last time's hinge is 0.
+        """
+        times_s = np.union1d(self.edges_s[1:], self._known_s)
+        starts, ends = np.nonzero(times_s - times_s[:, None] >= MIN_RAMP_S)
         widths_s = np.gradient(times_s) if len(times_s) > 1 else np.ones(1)
-        steps = np.arange(len(times_s) - 1)
-        ramp_masses = widths_s[starts] * widths_s[ends] / (times_s[ends] - times_s[starts])
-        masses = np.append(widths_s[steps], ramp_masses / RAMP_LOG_RANGE)
-        spans_s = times_s[np.column_stack([np.append(steps, starts), np.append(steps, ends)])]
-        return Timings(spans_s, self.build_ramps(spans_s), np.log(masses), len(steps))
+        steps, durations_s = np.arange(len(times_s) - 1), times_s[ends] - times_s[starts]
+        ramp_masses = widths_s[starts] * widths_s[ends] / durations_s / RAMP_LOG_RANGE
+        ages_s = np.maximum(self.edges_s - times_s[:, None], 0)
+        integrals = np.vstack([ages_s**2 / 2, ages_s[:-1]])
+        firsts, seconds = steps + len(times_s), np.full(len(steps), len(steps))
+        return Timings(
+            times_s[np.column_stack([np.append(steps, starts), np.append(steps, ends)])],
+            np.log(np.append(widths_s[steps], ramp_masses)),
+            len(steps),
+            np.diff(np.diff(integrals) / self._widths_s, prepend=0.0),
+            np.column_stack([np.append(firsts, starts), np.append(seconds, ends)]),
+            np.append(np.ones(len(steps)), 1 / durations_s),
+        )
+
+
+@compile_kernel
+def _build_profiles(edges_s: Indexes, spans_s: Indexes) -> Floats:
+    """Each change adds the steps of its ramp's bin means to the next level, and not to its own."""
+    profiles = np.zeros((len(spans_s) + 1, len(edges_s) - 1))
+    profiles[0, 0] = 1
+    for row in range(len(spans_s)):
+        start_s, end_s, previous = spans_s[row, 0], spans_s[row, 1], 0.0
+        for index in range(len(edges_s) - 1):
+            first_s, last_s = edges_s[index], edges_s[index + 1]
+            low_s, high_s = min(max(first_s, start_s), end_s), min(max(last_s, start_s), end_s)
+            area_s = (
+                (high_s - low_s) * (low_s + high_s - 2 * start_s) / max(2 * (end_s - start_s), 1)
+            )
+            mean = (area_s + max(last_s - max(first_s, end_s), 0)) / (last_s - first_s)
+            profiles[row, index] -= mean - previous
+            profiles[row + 1, index] += mean - previous
+            previous = mean
+    return profiles

@@ -4,7 +4,8 @@ import math
 
 import numpy as np
 
-from gammamesh.engine.arrays import Floats, Span
+from gammamesh.engine.arrays import NEVER_S, Floats, Span
+from gammamesh.engine.hypotheses import IMPOSSIBLE
 from gammamesh.engine.scene.priors import ABSENT, Kind
 from gammamesh.engine.scene.window import Window
 
@@ -15,27 +16,49 @@ MIN_RAIN_RISE_S, BRIEF_RAIN_NATS = 100, 12.0
 """[physics] The cost of a shower that stops rising sooner."""
 
 
-def compute_timing_priors(
-    window: Window, kind: Kind, changes: tuple[Span, ...], index: int, anchors_s: list[int] | None
+def get_timing_priors(
+    window: Window,
+    kind: Kind,
+    changes: tuple[Span, ...],
+    index: int,
+    anchors_s: tuple[int, ...] | None,
 ) -> Floats:
     """Return the log prior of each of `window.axis.timings` as the time of `changes[index]`.
+
+    The result is shared by the window's fits. It is IMPOSSIBLE where the order would change.
+    """
+    after_s = changes[index - 1][0] if index else None
+    before_s = changes[index + 1][0] if index + 1 < len(changes) else NEVER_S
+    key = kind, after_s, before_s, anchors_s
+    if (priors := window.timing_priors.get(key)) is None:
+        priors = window.timing_priors[key] = np.maximum(_compute_priors(window, *key), IMPOSSIBLE)
+    return priors
+
+
+def _compute_priors(
+    window: Window,
+    kind: Kind,
+    after_s: int | None,
+    before_s: int,
+    anchors_s: tuple[int, ...] | None,
+) -> Floats:
+    """A change begins between `after_s`, unless it is the first, and `before_s`.
 
     An arrival has `anchors_s`, the times of the other changes that make it likelier. With n of
     them within NEAR_S and m in its second, its rate is multiplied by
     1 + (exp(relief[0]) - 1) n^CROWD_EXPONENT + exp(relief[1]) m^CROWD_EXPONENT / its seconds.
     """
-    prior, (spans_s, _, log_masses, step_count) = window.priors[kind], window.axis.timings
+    prior, (spans_s, log_masses, step_count, *_) = window.priors[kind], window.axis.timings
     starts_s, ends_s = spans_s.T
     priors: Floats = log_masses - np.where(starts_s == ends_s, prior.step_nats, prior.ramp_nats)
     if kind is Kind.RAIN:
         is_brief = ends_s < np.minimum(starts_s + MIN_RAIN_RISE_S, window.axis.end_s)
         priors -= BRIEF_RAIN_NATS * is_brief
-    if index > 0:
-        priors[starts_s <= changes[index - 1][0]] = ABSENT
-    if index + 1 < len(changes):
-        priors[starts_s >= changes[index + 1][0]] = ABSENT
+    priors[starts_s >= before_s] = ABSENT
+    if after_s is not None:
+        return np.where(starts_s > after_s, priors - prior.change_nats, ABSENT)
     if anchors_s is None:
-        return priors - (prior.change_nats if index else prior.removal_nats)
+        return priors - prior.removal_nats
     if anchors_s:
         lags_s = np.abs(starts_s[:step_count, None] - np.array(anchors_s))
         max_count = MAX_CROWD_COUNT if kind is Kind.SOURCE else 1

@@ -14,7 +14,12 @@ import numpy as np
 from gammamesh.engine.arrays import Floats
 from gammamesh.engine.parameters import PARAMETERS
 from gammamesh.engine.scene.detectors import MAX_LEVEL_RATIO, Detectors
-from gammamesh.engine.scene.kernels import absorb_steps, compute_step_information
+from gammamesh.engine.scene.kernels import (
+    absorb_steps,
+    compute_gram,
+    compute_step_information,
+    reserve_terms,
+)
 from gammamesh.engine.scene.priors import Priors
 from gammamesh.engine.scene.time_axis import TimeAxis
 
@@ -73,7 +78,8 @@ class Window:
 
     The first bin holds the rates before all changes. `excess_cps` [bins, slots] is what the scene
     adds, and sets only the variances and the mean rain. Parameter p of the rain field has the steps
-    `profiles[rows[p]]` x `columns[p]`, and the prior N(0, `variances[p]`). The information
+    `profiles[rows[p]]` x `columns[p]`, and the prior N(0, `variances[p]`). The lower triangle
+    of `gram` is the information of the leading ones, which are a step in one bin. The information
     and the scores are given the `frozen` components too, if there are any.
     """
 
@@ -88,6 +94,7 @@ class Window:
         self.detectors, self.priors, self.axis = detectors, priors, axis
         self.frozen: list[Component] = []
         self.work = Work()
+        self.timing_priors: dict[object, Floats] = {}
         self.readings = readings = readings._replace(
             exposures_s=readings.exposures_s * detectors.is_used
         )
@@ -112,6 +119,7 @@ class Window:
         )
         if rise.any():
             variances = background.response_sds_cps**2
+            self.information = reserve_terms(self.information, 1)
             absorb_steps(self.information, self.scores, steps, 0 * variances, variances)
         common_variances = COMMON_DRIFT_RATIO * drift_variances + wet_variances
         common_variances[0] += COMMON_LEVEL_VARIANCE
@@ -119,8 +127,21 @@ class Window:
             *self._list_field_terms(common_variances, wet_variances), strict=True
         )
         self.rows, self.variances = np.array(rows), np.array(field_variances)
+        self.field_nats = -float(np.log(self.variances).sum()) / 2
         self.profiles = np.vstack([np.eye(axis.bin_count), steps])
         self.columns = detectors.rain_modes[list(modes)]
+        count = rows.index(axis.bin_count) if axis.bin_count in rows else len(rows)
+        self.gram = compute_gram(
+            self.information, self.profiles, self.rows[:count], self.columns[:count], 0
+        )[0]
+
+    def reduce_gram(self, information: Floats) -> Floats:
+        """Return `gram` given the terms that `information` has beyond those of this window."""
+        terms, count = information[len(self.information) :], len(self.gram)
+        vectors = terms.transpose(1, 0, 2).take(self.rows[:count], axis=0)
+        vectors *= self.columns[:count, None]
+        vectors = vectors.reshape(count, -1)
+        return self.gram - vectors @ vectors.T
 
     def _compute_weights(self, rates_cps: Floats, dry_cps: Floats) -> Floats:
         """Return the precision of each rate.

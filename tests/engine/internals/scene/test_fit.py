@@ -8,7 +8,14 @@ from msgspec.structs import replace
 
 from gammamesh.engine.scene.components import Component, build_source
 from gammamesh.engine.scene.fit import SceneFit, fit_scene
-from gammamesh.engine.scene.kernels import absorb_steps, compute_step_information
+from gammamesh.engine.scene.kernels import (
+    absorb_steps,
+    compute_step_information,
+    multiply_steps,
+    reserve_terms,
+    score_timings,
+    sum_information,
+)
 from gammamesh.engine.scene.priors import ABSENT, Kind
 from gammamesh.engine.scene.time_axis import TimeAxis
 from tests.engine.internals.scene.windows import build_window
@@ -29,6 +36,7 @@ def test_kernels_equal_the_dense_normal_likelihood():
         return -(squares + np.linalg.slogdet(covariance)[1]) / 2
 
     information, scores = compute_step_information(rates, weights, variances)
+    information = reserve_terms(information, 1)
     nats = absorb_steps(information, scores, steps[:, 0].copy(), np.array([0.7]), np.array([0.3]))
 
     term = sums @ steps[:, 0]
@@ -37,7 +45,9 @@ def test_kernels_equal_the_dense_normal_likelihood():
         rates[:, 0], covariance
     )
     assert nats == pytest.approx(expected)
-    assert information[..., 0] == pytest.approx(sums.T @ np.linalg.solve(widened, sums))
+    dense = sums.T @ np.linalg.solve(widened, sums)
+    assert sum_information(information, np.array([2.0])) == pytest.approx(4 * dense)
+    assert multiply_steps(information, np.ones(6), steps) == pytest.approx(dense @ steps)
     assert scores[:, 0] == pytest.approx(sums.T @ np.linalg.solve(widened, residuals))
 
 
@@ -81,9 +91,27 @@ def test_a_source_that_is_not_there_lowers_the_objective():
     assert fit_scene(window, scene, 10).nats < SceneFit(window, []).nats - 15
 
 
-def test_the_precisions_of_all_timings_equal_their_quadratic_forms():
+def test_the_odds_of_all_timings_equal_their_quadratic_forms():
     axis = TimeAxis(np.array([-64, 0, 5000, 9000, 9500, 9600, 9608, 9610, 9611]), [9203])
-    factor = np.random.default_rng(0).normal(size=(axis.bin_count, axis.bin_count))
-    information, steps = factor @ factor.T, axis.timings.steps
-    expected = (steps @ information * steps).sum(axis=1)
-    assert axis.compute_precisions(information) == pytest.approx(expected, rel=1e-6)
+    generator, (spans_s, _, _, basis, pairs, scales) = np.random.default_rng(0), axis.timings
+    factor, scores = generator.normal(size=(axis.bin_count,) * 2), generator.normal(size=8)
+    information, priors, present, jump = (
+        factor @ factor.T,
+        generator.normal(size=len(pairs)),
+        2,
+        0.7,
+    )
+    seconds = np.arange(axis.edges_s[0], axis.edges_s[-1]) + 0.5
+    rates = np.clip((seconds - spans_s[:, :1]) / np.diff(spans_s).clip(1e-9), 0, 1)
+    means = np.add.reduceat(rates, axis.edges_s[:-1] + 64, axis=1) / np.diff(axis.edges_s)
+    steps = np.diff(means, prepend=0.0)
+    for span_s, expected in zip(spans_s.tolist(), steps, strict=True):
+        assert axis.get_profiles((tuple(span_s),))[1] == pytest.approx(expected, abs=1e-9)
+
+    shifts = jump * (steps - steps[present])
+    gains = priors + shifts @ scores - (shifts @ information * shifts).sum(axis=1) / 2
+    best, nats = score_timings(
+        basis @ information @ basis.T, basis @ scores, pairs, scales, priors, present, jump, 0.0
+    )
+    assert best == gains.argmax()
+    assert nats == pytest.approx(np.log(np.exp(gains - gains.max()).sum()), rel=1e-6)
