@@ -119,7 +119,8 @@ class SceneFit:
     def precisions(self) -> Floats:
         """The information [bins, slots] of a further step at each bin, given the scene."""
         terms = self._information[FIRST_TERM:]
-        return self._information[DIAGONAL] - np.einsum("tbn,tbn->bn", terms, terms)
+        precisions: Floats = self._information[DIAGONAL] - np.einsum("tbn,tbn->bn", terms, terms)
+        return precisions
 
     def update_scene(self, damping: float) -> list[Component]:
         """Return the scene after a retiming and a Gauss-Newton step."""

@@ -250,7 +250,7 @@ class Path(Struct, eq=False, kw_only=True):
         if self.anchor is None:
             motion = np.eye(1) / (2 * detectors.spacing_m) ** 2  # it only damps the steps
             cost, gradients = 0.0, np.zeros((1, 2))
-            log_normalizer = detectors.evaluate_position(self.points_m[0])
+            log_normalizer = detectors.evaluate_position(self.points_m[0].tolist())
         else:
             cost, gradients, motion = self._compute_motion_prior(self.anchor)
             # The factor 2 makes the Laplace integral of each second difference's density 1.
