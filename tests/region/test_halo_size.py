@@ -17,6 +17,7 @@ def test_a_long_history_arrives_whole_in_bounded_messages():
     node, payloads = start_cluster(TWO_REGIONS).nodes[0][0], []
     radio = SimpleNamespace(
         get_backlog_bytes=lambda *_: 0,
+        get_transmitter_backlog_bytes=lambda _: 0,
         append_tags=lambda _, data: data,
         send=lambda _, data, *__, **___: payloads.append(data),
     )

@@ -9,7 +9,7 @@ from hypothesis import strategies as st
 
 from gammamesh.model.errors import ProtocolError
 from gammamesh.model.reading import MAX_COUNT
-from gammamesh.protocol.codec import count_requests
+from gammamesh.protocol.codec import count_requests, parity
 from gammamesh.protocol.codec.count_requests import CountReply, CountRequest
 from gammamesh.protocol.codec.packed import pack_floors, pack_readings, unpack_readings
 from gammamesh.region.ledger import Ledger
@@ -69,6 +69,16 @@ def test_requests_and_replies_survive_a_round_trip(index_tag, rows):
         count_requests.encode_reply(CountReply(index_tag, 6, values))
     )
     assert (*reply[:2], reply.counts.tolist()) == (index_tag, 6, values.tolist())
+
+
+@given(st.lists(counts, min_size=1, max_size=parity.MAX_READING_COUNT), st.data())
+def test_parity_recovers_as_many_small_counts_as_it_has_bytes(values, data):
+    missing = data.draw(st.sets(st.integers(0, len(values) - 1), max_size=parity.MAX_PARITY_BYTES))
+    heard = [None if index in missing else count for index, count in enumerate(values)]
+    code = parity.compute_parity(np.array(values), len(missing))
+    expected = {index: values[index] for index in missing if values[index] < 249}
+    assert parity.recover_counts(heard, code) == expected
+    assert parity.recover_counts(heard, code[:-1]) == {}
 
 
 @given(st.binary(max_size=60))

@@ -164,8 +164,14 @@ class Leadership:
                     messages.append(((peer,), repair, delivery))
             elif stream.has_bulk_repair and get_backlog_bytes(peer, Delivery.BULK) > max_bytes:
                 stream.busy_at = now
-        backlogs = (get_backlog_bytes(peer, Delivery.DATAGRAM) for peer in live_ranks)
-        if self._is_broadcast_due(now) and min(backlogs, default=0) <= max_bytes:
+        if not self._is_broadcast_due(now):
+            return messages
+        backlog_bytes = min(
+            (get_backlog_bytes(peer, Delivery.DATAGRAM) for peer in live_ranks), default=0
+        )
+        if backlog_bytes:
+            self._sent_at = now  # The last broadcast may not have left yet.
+        if backlog_bytes <= max_bytes:
             message, delivery = self._build_broadcast(live_ranks, now)
             if live_ranks:
                 messages.append((tuple(live_ranks), message, delivery))

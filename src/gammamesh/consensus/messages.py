@@ -6,9 +6,9 @@ after each follower has acknowledged a full `Append` of the same term in the sam
 """
 
 from hashlib import blake2s
-from typing import NamedTuple
+from typing import Annotated, NamedTuple
 
-from msgspec import Struct
+from msgspec import Meta, Struct
 
 from gammamesh.consensus.types import Generations
 from gammamesh.model.errors import ProtocolError
@@ -196,7 +196,32 @@ _LONG_TYPES: tuple[type[Message], ...] = (
     SnapshotChunk,
     SnapshotAck,
 )
-_LONG_CODECS = [build_codec(kind) for kind in _LONG_TYPES]
+_Offset = Annotated[int, Meta(ge=-MAX_INTEGER)]
+_RELATIVE_APPEND_CODEC = build_codec(
+    tuple[int, _Offset, int, _Offset, tuple[tuple[_Offset, Payload], ...]]
+)
+
+
+def _write_append(writer: BitWriter, append: Append) -> None:
+    """Code terms relative to the leader's, and the commit index relative to the previous entry."""
+    term, (previous_term, previous_index) = append.term, append.previous
+    entries = tuple((term - entry_term, payload) for entry_term, payload in append.entries)
+    fields = term, term - previous_term, previous_index, append.commit_index - previous_index
+    _RELATIVE_APPEND_CODEC.write(writer, (*fields, entries))
+
+
+def _read_append(reader: BitReader) -> Append:
+    term, term_offset, previous_index, commit_offset, entries = _RELATIVE_APPEND_CODEC.read(reader)
+    previous = LogPosition(term - term_offset, previous_index)
+    if min(previous.term, commit_index := previous_index + commit_offset) < 0:
+        raise ProtocolError(f"append after {previous} has a negative term or commit index")
+    return Append(term, previous, commit_index, tuple((term - age, item) for age, item in entries))
+
+
+_LONG_CODECS = [
+    BitCodec(_write_append, _read_append) if kind is Append else build_codec(kind)
+    for kind in _LONG_TYPES
+]
 _DIGEST_CODEC = build_codec(int | None)
 _SHORT_ACK_CODEC = BitCodec(
     lambda writer, ack: writer.write_bits(

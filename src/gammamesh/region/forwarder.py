@@ -29,7 +29,7 @@ STREAM_DURATION_S = 300.0
 """Starting a new stream bounds the holes that its ledgers collect."""
 BACKFILL_TIMEOUT_S = 5.0
 """A leader that has heard an old reading has usually logged it by then."""
-UNLOGGED_BACKFILL_COUNT, MAX_UNLOGGED_COUNT = 80, 200
+UNLOGGED_BACKFILL_COUNT, MAX_UNLOGGED_COUNT = 80, 160
 BACKUP_DELAY_S = 2
 ACK_DELAY_S = 0.1
 """Unlogged readings wait this long for the frame that acknowledges the entry."""
@@ -83,7 +83,7 @@ class Forwarder:
         if has_backlog or radio.get_backlog_bytes(leader, Priority.FRESH):
             return
         if (floors := pack_floors(pending.take_floors(tail.time_s))).size or fresh.size:
-            block = RecentBlock(tail.time_s, fresh[:, -MAX_UNLOGGED_COUNT:], floors)
+            block = RecentBlock(tail.time_s, fresh[:, :MAX_UNLOGGED_COUNT], floors)
             self._sent_keys = block.readings[0]
             payload, is_reliable = messages.UNLOGGED + encode_recent(block), floors.size > 0
             radio.send(

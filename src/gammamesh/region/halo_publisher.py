@@ -58,6 +58,8 @@ ACK_LEAD_S = 0.1
 MAX_IDLE_S = 5.0
 """A replica that has applied nothing for this long answers no request: its state may be old."""
 MAX_BACKLOG_BYTES = 100
+MAX_HISTORY_BACKLOG_BYTES = 600
+"""Many neighbors can request counts at once, and those beyond this backlog do without."""
 MAX_FRESH_SECOND_COUNT = 2
 """Of the readings that wait, this many seconds' worth are urgent. The rest take idle air time."""
 MAX_MESSAGE_READING_COUNT = 250
@@ -125,6 +127,10 @@ class HaloPublisher:
         self._context_allowed_at, self._session_at = now, now + SESSION_DELAY_S
         self._session_index = 0
 
+    @property
+    def has_peers(self) -> bool:
+        return bool(self._peers)
+
     def handle_session(self, now: float) -> None:
         """The neighbor may have restarted, so the sender repeats its whole state soon."""
         self._state_due_at = min(self._state_due_at, max(now + 1, self._state_allowed_at))
@@ -173,7 +179,7 @@ class HaloPublisher:
         is_current = bool(self._history) and now - self._history[-1].applied_at < MAX_IDLE_S
         if not is_current or self._radio.get_backlog_bytes(peer, Priority.BACKFILL):
             return
-        has_backlog = self._radio.get_backlog_bytes(peer) > 0
+        has_backlog = self._radio.get_transmitter_backlog_bytes(peer) > MAX_HISTORY_BACKLOG_BYTES
         if not self._is_sender:
             self._read_context()
         update = HaloUpdate(self._get_site_s(log_time), get_cursor(last))

@@ -7,12 +7,13 @@ with a transmitter for each link sends the halo itself, which is a second sooner
 
 import math
 
+from gammamesh.consensus.limits import MAX_LAG_ENTRY_COUNT, PEER_TIMEOUT_S
 from gammamesh.consensus.node import RaftNode
 from gammamesh.model.errors import ProtocolError
 from gammamesh.protocol.link.port import Priority, Radio
 from gammamesh.region import messages
 
-MAX_LAG_ENTRY_COUNT = 4
+MAX_SILENCE_S = 3.5
 NOTICE_LIFETIME_S = 4.0
 NOTICE_INTERVAL_S = 0.9
 
@@ -23,6 +24,8 @@ class HaloRole:
         self._radio = radio
         self._raft = raft
         self._named_rank, self._named_term, self._named_at = 0, -1, -math.inf
+        self._follower_at = math.inf
+        """When this leader last had a follower that could send, or first had none."""
 
     def is_sender(self, now: float) -> bool:
         raft = self._raft
@@ -47,13 +50,17 @@ class HaloRole:
         ranks = [
             rank
             for rank, stream in leadership.streams.items()
-            if stream.is_voter and stream.match_index >= min_index
+            if stream.is_voter
+            and stream.match_index >= min_index
+            and now - self._radio.get_last_heard(self._peer_addresses[rank]) < MAX_SILENCE_S
         ]
+        self._follower_at = now if ranks else min(self._follower_at, now)
+        if not ranks and now < self._follower_at + PEER_TIMEOUT_S:
+            return  # The leader's radio is the last resort.
         rank = min(ranks, default=raft.rank)
         if rank != self._get_default_rank() and now >= self._named_at + NOTICE_INTERVAL_S:
             self._named_rank, self._named_term, self._named_at = rank, raft.term, now
-            if ranks:
-                peers = [self._peer_addresses[rank] for rank in ranks]
+            if peers := list(filter(self._radio.has_session, self._peer_addresses.values())):
                 self._radio.multicast(
                     peers, messages.HALO_ROLE + bytes([rank]), Priority.CONTROL, now
                 )

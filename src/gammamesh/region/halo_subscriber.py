@@ -40,7 +40,7 @@ from gammamesh.region.recent_codec import decode_recent
 from gammamesh.region.scoring_queue import ScoringQueue
 from gammamesh.region.timeline import Timeline, shift_sources
 
-SILENCE_TIMEOUT_S = 9.0
+SILENCE_TIMEOUT_S = 12.0
 """Longer than a neighbor's failover. After it, the neighbor's replicas are asked in turn."""
 DROP_TIMEOUT_S = 25.0
 """A halo counts as dropped once no message has been accepted for this long."""

@@ -1,8 +1,8 @@
 """Entries by reference: the leader omits the counts, which its followers have heard themselves.
 
-A reference is the start of the entry, through its keys. A follower codes the entry again, and
-consensus compares its digest with the leader's. So nothing here can put a wrong entry in a log. A
-follower requests the counts that it has missed.
+A reference is a length byte, that much parity, and the start of the entry, through its keys. A
+follower codes the entry again, and consensus compares its digest with the leader's. So nothing here
+can put a wrong entry in a log. A follower requests the counts that the parity cannot supply.
 """
 
 import math
@@ -15,6 +15,7 @@ from gammamesh.consensus.limits import MAX_BUFFERED_ENTRY_COUNT
 from gammamesh.consensus.messages import expand_index_tag, get_index_tag
 from gammamesh.consensus.node import RaftNode
 from gammamesh.model.errors import ProtocolError
+from gammamesh.protocol.codec import parity
 from gammamesh.protocol.codec.count_requests import (
     CountReply,
     CountRequest,
@@ -38,15 +39,21 @@ MAX_REQUESTED_SHARE, SHARE_DECAY = 0.7, 1 / 32
 
 The share is a running mean. It decays meanwhile, so that a reference is tried again.
 """
-REPLY_SHARE = 0.25
-"""Of an entry's size, what the replies to its reference take at 10% loss."""
+REPLY_SHARE = 0.15
+"""Of an entry's size, about what the replies to its reference take."""
+PARITY_RISE_BYTES, PARITY_FALL_BYTES, MIN_PARITY_BYTES = 2.0, 0.6, 10
+"""Parity grows with each request and shrinks with each entry, so 3 entries in 10 cause a request.
+
+Less than the minimum would not replace one relay's counts, and is not sent.
+"""
 COMMIT_WAIT_S, REPLY_DELAY_S = 0.1, 0.9
 """If another follower commits the entry this soon, the reply waits for the next entry's frame."""
 
-REQUEST_INTERVAL_S = 1.3
-"""The n-th request for the counts of one entry is repeated after n times this."""
-MAX_REQUEST_COUNT = 5
-"""After that, or if the leader lacks the counts, the follower has it send the whole entry."""
+REQUEST_INTERVALS_S = (1.3, 1.3, 1.3, 2.6, 5.0, 8.0)
+"""How long each request for the counts of one entry awaits its reply.
+
+After the last, or if the leader lacks the counts, the follower has it send the whole entry.
+"""
 MAX_PENDING_REQUEST_COUNT = 6
 
 
@@ -71,7 +78,7 @@ class ReferenceSender:
         self._replies: dict[tuple[int, int], bytes] = {}
         """By rank and log index."""
         self._reply_deadline = math.inf
-        self._requested_share = 0.0
+        self._requested_share = self._parity_bytes = 0.0
         self._replied_at: dict[tuple[int, int], float] = {}
 
     def build_reference(
@@ -94,8 +101,13 @@ class ReferenceSender:
         self._replied_at = {
             key: at for key, at in self._replied_at.items() if key[1] in self._counts
         }
-        self._counts[log_index] = sort_readings(readings)[1].astype(np.int32)
-        return data[:key_bytes]
+        counts = sort_readings(readings)[1]
+        self._counts[log_index] = counts.astype(np.int32)
+        self._parity_bytes = max(self._parity_bytes - PARITY_FALL_BYTES, 0)
+        byte_count = min(int(self._parity_bytes), saved_bytes // 2) * self._radio.is_shared
+        if byte_count < MIN_PARITY_BYTES or len(counts) > parity.MAX_READING_COUNT:
+            return b"\0" + data[:key_bytes]
+        return bytes([byte_count]) + parity.compute_parity(counts, byte_count) + data[:key_bytes]
 
     def receive_request(self, rank: int, payload: bytes, now: float) -> None:
         index_tag, flags = decode_request(payload)
@@ -104,9 +116,13 @@ class ReferenceSender:
         log_index = expand_index_tag(index_tag, self._raft.last_position.log_index)
         if (replied_at := self._replied_at.get((rank, log_index))) is None:
             self._requested_share += SHARE_DECAY * flags.sum() / max(len(flags), 1)
-        elif (
-            now < replied_at + REQUEST_INTERVAL_S + REPLY_DELAY_S
-            and self._radio.get_backlog_bytes(self._peer_addresses[rank], Priority.CONTROL)
+            self._parity_bytes = min(
+                self._parity_bytes + PARITY_RISE_BYTES, parity.MAX_PARITY_BYTES
+            )
+        elif now < replied_at + REQUEST_INTERVALS_S[
+            0
+        ] + REPLY_DELAY_S and self._radio.get_backlog_bytes(
+            self._peer_addresses[rank], Priority.CONTROL
         ):
             return  # The reply may still be waiting for the radio.
         self._replied_at[rank, log_index] = now
@@ -138,6 +154,7 @@ class _Reference:
     """`counts` holds those that are known, by key. Every request is for `requested_keys`."""
 
     entry: EntryKeys
+    parity: bytes
     counts: dict[int, int] = field(default_factory=dict)
     requested_keys: list[int] = field(default_factory=list)
     request_count: int = 0
@@ -147,6 +164,13 @@ class _Reference:
     @property
     def is_complete(self) -> bool:
         return len(self.counts) == len(self.entry.keys)
+
+    def collect_counts(self, pending: PendingReadings) -> None:
+        self.counts |= pending.get_counts(self.list_missing_keys())
+        if self.parity and not self.is_complete:
+            keys = self.entry.keys.tolist()
+            recovered = parity.recover_counts(list(map(self.counts.get, keys)), self.parity)
+            self.counts |= {keys[index]: count for index, count in recovered.items()}
 
     def list_missing_keys(self) -> list[int]:
         return [key for key in self.entry.keys.tolist() if key not in self.counts]
@@ -176,7 +200,7 @@ class EntryRebuilder:
             self._read_keys(data, is_reference=True)
         reference = self._references[log_index]
         if not (reference.is_complete or reference.has_failed):
-            reference.counts |= self._pending.get_counts(reference.list_missing_keys())
+            reference.collect_counts(self._pending)
             if not reference.is_complete:
                 return None
         del self._references[log_index]
@@ -223,13 +247,17 @@ class EntryRebuilder:
 
     def _read_keys(self, data: bytes, *, is_reference: bool) -> None:
         self._key_index += 1
+        start = 1 + data[0] if is_reference and data else 0
+        parity_bytes, data = data[1:start], data[start:]
         try:
             entry = self._key_ledger.apply_keys(data) if is_reading_entry(data) else None
         except ProtocolError:
             entry = None
         if is_reference:
-            reference = _Reference(entry or EntryKeys(0, NO_KEYS, NO_KEYS), has_failed=not entry)
-            reference.counts = self._pending.get_counts(reference.entry.keys.tolist())
+            reference = _Reference(
+                entry or EntryKeys(0, NO_KEYS, NO_KEYS), parity_bytes, has_failed=not entry
+            )
+            reference.collect_counts(self._pending)
             self._references[self._key_index] = reference
 
     def _request_counts(
@@ -237,8 +265,7 @@ class EntryRebuilder:
     ) -> float:
         if now < reference.request_deadline:
             return reference.request_deadline
-        reference.request_count += 1
-        if reference.request_count > MAX_REQUEST_COUNT:
+        if reference.request_count == len(REQUEST_INTERVALS_S):
             reference.has_failed = True
             return now
         keys = reference.requested_keys = reference.requested_keys or reference.list_missing_keys()
@@ -246,5 +273,6 @@ class EntryRebuilder:
         request = encode_request(CountRequest(get_index_tag(log_index), flags))
         self._radio.send(leader, messages.COUNT_REQUEST + request, Priority.CONTROL, now)
         reply_s = len(keys) / self._radio.bytes_per_s  # It takes about a byte for each count.
-        reference.request_deadline = now + reply_s + REQUEST_INTERVAL_S * reference.request_count
+        reference.request_deadline = now + reply_s + REQUEST_INTERVALS_S[reference.request_count]
+        reference.request_count += 1
         return reference.request_deadline
