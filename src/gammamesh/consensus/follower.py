@@ -154,12 +154,20 @@ class LogReceiver:
             match_index = max(match_index, first.log_index)
         answers: list[Ack | Reject] = []
         if match_index >= 0:
+            if log.last.term == log.term:  # Only this leader has written that entry.
+                match_index = log.last.log_index
             log.commit_through(min(commit_index, match_index))
             self._has_matched = True
             held_count = 0
             while match_index + held_count + 1 in self._buffer:
                 held_count += 1
             answers.append(Ack(log.term, match_index, is_voter, held_count))
+            held_index = match_index + held_count
+            later_index = min((key for key in self._buffer if key > held_index), default=None)
+            last_index = last.log_index if later_index is None else later_index - 1
+            if held_count and last_index > held_index:
+                hint = LogPosition(self._buffer[held_index].term, held_index)
+                return [*answers, Reject(log.term, hint, last_index, False)]
         if not self._matches(missing):
             hint = log.get_position(max(log.find_match_bound(missing), log.commit_index))
             needs_data = hint.log_index < self._refused_index

@@ -127,17 +127,22 @@ class Leadership:
     def tick(self, now: float) -> float | None:
         """Return the next deadline, or None if the leader has lost its quorum or its disk."""
         self._track_disk(now)
-        if now >= self._confirmation_deadline:
+        confirmation_deadline = self._confirmation_deadline if self._is_established() else math.inf
+        if now >= confirmation_deadline:
             self.propose(b"")
-        is_due = self._is_broadcast_due(now)
+            confirmation_deadline = math.inf
         for peer, stream in self.streams.items():
             if stream.is_voter:
                 self._voter_times[peer] = self._contacts.times[peer]
-            is_due |= stream.has_unsent_data
         if not self._has_quorum(now) or self._is_disk_stalled(now):
             return None
-        deadline = now + limits.BACKLOG_POLL_INTERVAL_S if is_due else self.heartbeat_deadline
-        return min(deadline, self._confirmation_deadline)
+        poll_at = now + limits.BACKLOG_POLL_INTERVAL_S
+        return min(poll_at if self.is_due(now) else self.heartbeat_deadline, confirmation_deadline)
+
+    def is_due(self, now: float) -> bool:
+        """Return whether `build_messages` has work, given a radio without a backlog."""
+        streams = self.streams.values()
+        return self._is_broadcast_due(now) or any(stream.has_unsent_data for stream in streams)
 
     def build_messages(
         self, now: float, peer_ranks: list[int], get_backlog_bytes: GetBacklogBytes
@@ -156,14 +161,8 @@ class Leadership:
                 stream.cancel()
                 continue
             live_ranks.append(peer)
-            if stream.has_unsent_data and get_backlog_bytes(peer, stream.delivery) <= max_bytes:
-                delivery, stream.busy_at = stream.delivery, now
-                if (repair := stream.build_message(self._references)) is not None:
-                    delivery = delivery if isinstance(repair, Append) else Delivery.BULK
-                    stream.has_bulk_repair |= delivery is Delivery.BULK
-                    messages.append(((peer,), repair, delivery))
-            elif stream.has_bulk_repair and get_backlog_bytes(peer, Delivery.BULK) > max_bytes:
-                stream.busy_at = now
+            if (repair := self._build_repair(peer, now, get_backlog_bytes)) is not None:
+                messages.append(repair)
         if not self._is_broadcast_due(now):
             return messages
         backlog_bytes = min(
@@ -177,19 +176,55 @@ class Leadership:
                 messages.append((tuple(live_ranks), message, delivery))
         return messages
 
+    def _build_repair(
+        self, peer_rank: int, now: float, get_backlog_bytes: GetBacklogBytes
+    ) -> AddressedMessage | None:
+        stream, max_bytes = self.streams[peer_rank], self._size_limits.backlog_bytes
+        if stream.has_bulk_repair and get_backlog_bytes(peer_rank, Delivery.BULK) > max_bytes:
+            stream.busy_at = now
+        if not stream.has_unsent_data:
+            return None
+        long_delivery = Delivery.URGENT_BULK if self._is_needed(peer_rank, now) else Delivery.BULK
+        delivery = Delivery.RELIABLE if stream.has_short_gap else long_delivery
+        if get_backlog_bytes(peer_rank, delivery) > max_bytes:
+            return None
+        stream.busy_at = now
+        if (repair := stream.build_message(self._references)) is None:
+            return None
+        delivery = delivery if isinstance(repair, Append) else long_delivery
+        stream.has_bulk_repair |= delivery is not Delivery.RELIABLE
+        return (peer_rank,), repair, delivery
+
+    def _is_needed(self, peer_rank: int, now: float) -> bool:
+        """Return whether this follower is among the next that can complete a quorum."""
+        ranks = [
+            peer
+            for peer, stream in self.streams.items()
+            if stream.is_voter and now - self._contacts.times[peer] < limits.JOINT_PEER_TIMEOUT_S
+        ]
+        ranks.sort(key=lambda peer: -self.streams[peer].match_index)
+        return peer_rank in ranks[: self._quorum_size - 1]
+
+    def _is_established(self) -> bool:
+        return self._log.get_position(self._log.commit_index).term == self._log.term
+
     def _is_broadcast_due(self, now: float) -> bool:
         return self.next_index <= self._log.last.log_index or now >= self.heartbeat_deadline
 
     def _find_first_index(self, peer_ranks: list[int]) -> int:
-        """Repeat the entries that no follower is known to have, if they are short.
+        """Repeat the last entries that no follower is known to have, as far as they are short.
 
         That is a round trip sooner than a repair.
         """
         held_indexes = [self.streams[peer].held_index for peer in peer_ranks]
-        indexes = range(max([self._log.commit_index, *held_indexes]) + 1, self.next_index)
-        byte_count = sum(len(self._get_payload(index).data) for index in indexes)
-        is_short = byte_count + len(indexes) <= self._size_limits.datagram_bytes // 4
-        return min(indexes.start, self.next_index) if is_short else self.next_index
+        held_index = max([self._log.commit_index, *held_indexes])
+        first_index, free_bytes = self.next_index, self._size_limits.datagram_bytes // 4
+        while first_index - 1 > held_index:
+            free_bytes -= len(self._get_payload(first_index - 1).data) + 1
+            if free_bytes < 0 or self._log.get_position(first_index - 1).term < self._log.term:
+                break
+            first_index -= 1
+        return first_index
 
     def _get_payload(self, log_index: int) -> Payload:
         return self._references.get(log_index) or Payload(
@@ -202,8 +237,9 @@ class Leadership:
         follows_pause = now >= self._sent_at + limits.REPEAT_AFTER_S
         first_index = self._find_first_index(peer_ranks) if follows_pause else self.next_index
         # Until the no-op commits, quick heartbeats make a follower report a lost frame sooner.
-        is_established = log.get_position(log.commit_index).term == log.term
-        interval_s = limits.HEARTBEAT_INTERVAL_S if is_established else limits.RETRY_INTERVAL_S
+        is_repairing = any(stream.has_bulk_repair for stream in self.streams.values())
+        is_slow = self._is_established() or is_repairing
+        interval_s = limits.HEARTBEAT_INTERVAL_S if is_slow else limits.RETRY_INTERVAL_S
         self.heartbeat_deadline, self._sent_at = now + interval_s, now
         previous = log.get_position(max(first_index - 1, log.base.log_index))
         entries: list[tuple[int, Payload]] = []

@@ -46,6 +46,7 @@ class Probe(Struct, frozen=True):
 
     poll_id: int
     last: LogPosition
+    is_pre_vote: bool = False
 
 
 class Status(Struct, frozen=True):

@@ -5,7 +5,7 @@ from collections.abc import Callable
 
 from gammamesh.consensus import limits
 from gammamesh.consensus.log import RaftLog
-from gammamesh.consensus.messages import Message
+from gammamesh.consensus.messages import Ack, Message, Reject, ShortAck
 
 
 class PeerContacts:
@@ -44,12 +44,19 @@ class PeerContacts:
 
 
 class Outbox:
-    """Holds each message until the log writes that it depends on are durable."""
+    """Holds each message until the log writes that it depends on are durable.
+
+    Of the messages of one kind for one peer, only the newest that is ready is sent.
+    """
 
     def __init__(self, log: RaftLog) -> None:
         self._log = log
         self._items: list[tuple[int, int, Message]] = []
         """(write barrier, peer rank, message)."""
+
+    @property
+    def has_ready_messages(self) -> bool:
+        return any(item[0] <= self._log.confirmed_write_count for item in self._items)
 
     def send_now(self, peer_rank: int, message: Message) -> None:
         self._items.append((0, peer_rank, message))
@@ -58,9 +65,7 @@ class Outbox:
         self.send_after_write(peer_rank, message, self._log.get_write_barrier())
 
     def send_after_write(self, peer_rank: int, message: Message, write_barrier: int) -> None:
-        item = (write_barrier, peer_rank, message)
-        if item not in self._items:
-            self._items.append(item)
+        self._items.append((write_barrier, peer_rank, message))
 
     def discard(self, peer_rank: int) -> None:
         self._items = [item for item in self._items if item[1] != peer_rank]
@@ -71,8 +76,14 @@ class Outbox:
             return []
         confirmed_count, items = self._log.confirmed_write_count, self._items
         self._items = [item for item in items if item[0] > confirmed_count]
-        recipients: dict[Message, dict[int, None]] = {}
+        newest: dict[tuple[int, type], Message] = {}
         for barrier, peer, message in items:
             if barrier <= confirmed_count and peer in peer_ranks:
-                recipients.setdefault(message, {})[peer] = None
+                kind = Ack if isinstance(message, ShortAck) else type(message)
+                for superseded in (Ack, Reject) if kind is Ack else (kind,):
+                    newest.pop((peer, superseded), None)
+                newest[peer, kind] = message
+        recipients: dict[Message, list[int]] = {}
+        for (peer, _), message in newest.items():
+            recipients.setdefault(message, []).append(peer)
         return [(tuple(peers), message) for message, peers in recipients.items()]

@@ -11,7 +11,7 @@ from dataclasses import dataclass
 from gammamesh.consensus.limits import REPAIR_TIMEOUT_S, SizeLimits
 from gammamesh.consensus.log import RaftLog
 from gammamesh.consensus.messages import Ack, Append, Payload, Reject, SnapshotAck, SnapshotChunk
-from gammamesh.consensus.types import Delivery, Snapshot
+from gammamesh.consensus.types import Snapshot
 from gammamesh.model.reading import LogPosition
 
 SNAPSHOT_COST_FACTOR = 1.5
@@ -66,13 +66,13 @@ class FollowerStream:
         return self._next_index <= self._last_index
 
     @property
-    def delivery(self) -> Delivery:
-        """A gap is urgent if one message fills it."""
+    def has_short_gap(self) -> bool:
+        """Whether one message fills the rest of the gap."""
         log, previous_index = self._log, self._next_index - 1
         if self._transfer is not None or previous_index < log.base.log_index:
-            return Delivery.BULK
+            return False
         byte_count = log.count_bytes(previous_index, max(previous_index, self._last_index - 1))
-        return Delivery.BULK if byte_count > self._size_limits.message_bytes else Delivery.RELIABLE
+        return byte_count <= self._size_limits.message_bytes
 
     def fill_gap(self, hint: LogPosition, last_index: int, now: float) -> None:
         """Send through `last_index`, from after what can match a log that holds `hint`."""

@@ -80,6 +80,8 @@ class Delivery(Enum):
     """Urgent, and sent once: a timer or the next entry repeats it."""
     RELIABLE = auto()
     """Urgent, and repeated by the radio: a short repair, or an entry that spans several frames."""
+    URGENT_BULK = auto()
+    """Reliable, behind urgent messages: a long repair for which the commits wait."""
     BULK = auto()
     """Reliable, in idle air time."""
 

@@ -1,6 +1,7 @@
 """Passes consensus messages to the radio, and keeps other traffic from delaying them."""
 
-from collections.abc import Sequence
+import math
+from collections.abc import Iterable, Sequence
 
 from gammamesh.consensus.node import RaftNode
 from gammamesh.consensus.types import Delivery
@@ -10,6 +11,7 @@ from gammamesh.region import messages
 PRIORITIES = {
     Delivery.DATAGRAM: Priority.CONTROL,
     Delivery.RELIABLE: Priority.CONTROL,
+    Delivery.URGENT_BULK: Priority.FRESH,
     Delivery.BULK: Priority.BACKFILL,
 }
 ROUND_OFFSETS_S = (0.95, 1.45)
@@ -23,11 +25,22 @@ class RaftRadio:
         self._raft = raft
         self._radio = radio
         self._addresses = addresses
+        self._peers = [address for address in addresses if address != radio.address]
         self._reserved_position = raft.last_position
 
+    def get_deadline(self, now: float) -> float:
+        """Return when the messages that wait for a busy transmitter can be sent."""
+        free_at = get_free_time(self._radio, self._peers)
+        return free_at if free_at > now and self._raft.has_messages(now) else math.inf
+
     def send_messages(self, now: float) -> bool:
-        """Return whether they include a new entry, or the answer to one."""
+        """Return whether they include a new entry, or the answer to one.
+
+        They stay in consensus while the transmitter is busy, where newer ones replace them.
+        """
         raft, radio, has_new_entry = self._raft, self._radio, False
+        if now < get_free_time(radio, self._peers):
+            return False
         for ranks, payload, delivery in raft.take_messages(now, self._get_backlog_bytes):
             peers, priority = [self._addresses[rank] for rank in ranks], PRIORITIES[delivery]
             is_reliable = delivery is not Delivery.DATAGRAM
@@ -46,6 +59,11 @@ class RaftRadio:
 
     def _get_backlog_bytes(self, rank: int, delivery: Delivery) -> int:
         return self._radio.get_backlog_bytes(self._addresses[rank], PRIORITIES[delivery])
+
+
+def get_free_time(radio: Radio, peers: Iterable[int]) -> float:
+    """Return when a frame for any of `peers` can start. That may be in the past."""
+    return min(map(radio.get_busy_until, peers), default=-math.inf)
 
 
 def list_connected_peers(radio: Radio, peers: list[int], now: float) -> list[int]:

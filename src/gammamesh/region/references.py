@@ -25,7 +25,7 @@ from gammamesh.protocol.codec.count_requests import (
     encode_request,
 )
 from gammamesh.protocol.codec.packed import NO_KEYS, PackedReadings, sort_readings, unpack_floors
-from gammamesh.protocol.link.port import Priority, Radio
+from gammamesh.protocol.link.port import FRAME_OVERHEAD_BYTES, Priority, Radio
 from gammamesh.region import messages
 from gammamesh.region.entries import is_reading_entry
 from gammamesh.region.ledger import EntryKeys, Ledger
@@ -80,6 +80,7 @@ class ReferenceSender:
         self._reply_deadline = math.inf
         self._requested_share = self._parity_bytes = 0.0
         self._replied_at: dict[tuple[int, int], float] = {}
+        """By rank and log index: when the last reply is expected to arrive."""
 
     def build_reference(
         self, data: bytes, key_bytes: int, readings: PackedReadings
@@ -119,13 +120,9 @@ class ReferenceSender:
             self._parity_bytes = min(
                 self._parity_bytes + PARITY_RISE_BYTES, parity.MAX_PARITY_BYTES
             )
-        elif now < replied_at + REQUEST_INTERVALS_S[
-            0
-        ] + REPLY_DELAY_S and self._radio.get_backlog_bytes(
-            self._peer_addresses[rank], Priority.CONTROL
-        ):
-            return  # The reply may still be waiting for the radio.
-        self._replied_at[rank, log_index] = now
+        elif now - self._radio.get_frame_transit_s() < replied_at:
+            return  # The request left before the reply arrived.
+        self._replied_at[rank, log_index] = math.inf
         counts = self._counts.get(log_index, NO_KEYS)
         counts = counts[flags > 0].astype(np.int64) if len(counts) == len(flags) else NO_KEYS
         reply = encode_reply(CountReply(index_tag, rank, counts))
@@ -139,13 +136,17 @@ class ReferenceSender:
         radio, replies = self._radio, self._replies
         self._replies, self._reply_deadline = {}, math.inf
         for (rank, log_index), reply in replies.items():
-            is_urgent = log_index > self._raft.log.commit_index
+            peer = self._peer_addresses[rank]
+            delay_s = 0.0 if log_index > self._raft.log.commit_index else REPLY_DELAY_S
             if len(reply) > MAX_DATAGRAM_BYTES:
-                radio.send(self._peer_addresses[rank], reply, Priority.CONTROL, now, reliable=True)
+                radio.send(peer, reply, Priority.CONTROL, now, reliable=True)
             else:
                 peers = list(filter(radio.has_session, self._peer_addresses.values()))
-                delay_s = 0.0 if is_urgent else REPLY_DELAY_S
                 radio.multicast(peers, reply, Priority.CONTROL, now, delay_s=delay_s)
+            byte_count = radio.get_transmitter_backlog_bytes(peer, Priority.CONTROL)
+            start_at = max(radio.get_busy_until(peer), now + delay_s)
+            frame_s = (byte_count + FRAME_OVERHEAD_BYTES) / radio.bytes_per_s
+            self._replied_at[rank, log_index] = start_at + frame_s
         return math.inf
 
 
@@ -265,6 +266,8 @@ class EntryRebuilder:
     ) -> float:
         if now < reference.request_deadline:
             return reference.request_deadline
+        if now < (free_at := self._radio.get_busy_until(leader)):
+            return free_at  # The counts may arrive meanwhile.
         if reference.request_count == len(REQUEST_INTERVALS_S):
             reference.has_failed = True
             return now

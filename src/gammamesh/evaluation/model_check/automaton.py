@@ -195,7 +195,8 @@ def _apply_event(node: RaftNode, event: Event, argument: Any) -> None:
         case Event.EVALUATE_POLL if node.recovery.is_polling:
             node.evaluate_poll(AFTER_EVERY_TIMEOUT)
         case Event.SEND_REQUESTS if node.role is Role.CANDIDATE or node.recovery.is_polling:
-            node.send_requests(NOW)
+            node.send_requests(AFTER_EVERY_TIMEOUT)
+            node.recovery._refreshed_at = NOW
         case Event.SEND_APPEND if node.leadership is not None:
             _prepare_broadcast(node.leadership, *argument)
         case Event.PROPOSE:
