@@ -2,6 +2,10 @@
 
 A leader sends each entry once, to all followers. One that follows a gap waits in a buffer, which is
 the same as a delayed message: it is appended only after its predecessor matches.
+
+The buffer of an earlier leader or session is *unconfirmed*. A leader whose log holds a position
+also holds every earlier entry of that position's term, so its append confirms those, and they need
+not be sent again.
 """
 
 import zlib
@@ -42,10 +46,13 @@ class _BufferedEntry(NamedTuple):
 class LogReceiver:
     """Follows the leader of one term. The caller sends answers only once the log is durable."""
 
-    def __init__(self, log: RaftLog, rebuild_entry: RebuildEntry) -> None:
+    def __init__(
+        self, log: RaftLog, rebuild_entry: RebuildEntry, earlier: "LogReceiver | None" = None
+    ) -> None:
         self._log = log
         self._rebuild_entry = rebuild_entry
         self._buffer: dict[int, _BufferedEntry] = {}
+        self._unconfirmed = earlier._unconfirmed | earlier._buffer if earlier else {}
         self._refused_index = 0
         """The last entry whose rebuilt data did not match its digest."""
         self._has_matched = False
@@ -66,8 +73,8 @@ class LogReceiver:
         item = self._buffer.get(log_index)
         return None if item is None else item.payload
 
-    def discard_buffer(self) -> None:
-        self._buffer.clear()
+    def suspend_buffer(self) -> None:
+        self._unconfirmed, self._buffer = self._unconfirmed | self._buffer, {}
 
     def expand_append(self, message: ShortAppend) -> Append | None:
         """Return the full form, or None if this replica lacks the context that it assumes."""
@@ -84,6 +91,12 @@ class LogReceiver:
 
     def receive_append(self, message: Append, is_voter: bool) -> list[Ack | Reject]:
         previous = message.previous
+        for log_index, item in list(self._unconfirmed.items()):
+            if log_index <= self._log.commit_index:
+                del self._unconfirmed[log_index]
+            elif self._is_confirmed(LogPosition(item.term, log_index), previous):
+                del self._unconfirmed[log_index]
+                self._buffer.setdefault(log_index, item._replace(commit_index=0))
         for term, payload in message.entries:
             position = LogPosition(term, previous.log_index + 1)
             if payload.digest is None or position.log_index not in self._buffer:
@@ -162,19 +175,29 @@ class LogReceiver:
             while match_index + held_count + 1 in self._buffer:
                 held_count += 1
             answers.append(Ack(log.term, match_index, is_voter, held_count))
-            held_index = match_index + held_count
-            later_index = min((key for key in self._buffer if key > held_index), default=None)
-            last_index = last.log_index if later_index is None else later_index - 1
-            if held_count and last_index > held_index:
-                hint = LogPosition(self._buffer[held_index].term, held_index)
-                return [*answers, Reject(log.term, hint, last_index, False)]
+            if held_count and (gap := self._find_gap(match_index, last.log_index)):
+                hint = LogPosition(self._buffer[gap[0] - 1].term, gap[0] - 1)
+                next_gap = self._find_gap(gap[1], last.log_index)
+                return [*answers, Reject(log.term, hint, gap[1], False, False, next_gap)]
         if not self._matches(missing):
             hint = log.get_position(max(log.find_match_bound(missing), log.commit_index))
             needs_data = hint.log_index < self._refused_index
+            next_gap = self._find_gap(missing.log_index, last.log_index)
             answers.append(
-                Reject(log.term, hint, missing.log_index, self._has_diverged, needs_data)
+                Reject(log.term, hint, missing.log_index, self._has_diverged, needs_data, next_gap)
             )
         return answers
+
+    def _is_confirmed(self, position: LogPosition, leader_position: LogPosition) -> bool:
+        return position.term == leader_position.term and position <= leader_position
+
+    def _find_gap(self, after_index: int, last_index: int) -> tuple[int, int] | None:
+        """Return the first run of entries after `after_index` that the buffer lacks, if any."""
+        first_index = after_index + 1
+        while first_index in self._buffer:
+            first_index += 1
+        end_index = min((key for key in self._buffer if key > first_index), default=last_index + 1)
+        return (first_index, end_index - 1) if first_index < end_index else None
 
     def _read_data(self, log_index: int, payload: Payload) -> bytes | None:
         is_reference = payload.digest is not None

@@ -184,8 +184,11 @@ class Leadership:
             stream.busy_at = now
         if not stream.has_unsent_data:
             return None
+        message_count = stream.count_unsent_messages()
         long_delivery = Delivery.URGENT_BULK if self._is_needed(peer_rank, now) else Delivery.BULK
-        delivery = Delivery.RELIABLE if stream.has_short_gap else long_delivery
+        delivery = Delivery.RELIABLE if message_count <= 1 else Delivery.URGENT_BULK
+        if message_count > limits.MAX_URGENT_MESSAGE_COUNT:
+            delivery = long_delivery
         if get_backlog_bytes(peer_rank, delivery) > max_bytes:
             return None
         stream.busy_at = now
@@ -219,6 +222,8 @@ class Leadership:
         held_indexes = [self.streams[peer].held_index for peer in peer_ranks]
         held_index = max([self._log.commit_index, *held_indexes])
         first_index, free_bytes = self.next_index, self._size_limits.datagram_bytes // 4
+        if all(self.streams[peer].has_gap for peer in peer_ranks):
+            free_bytes = 1  # Their answers do not show what they hold, so only a no-op.
         while first_index - 1 > held_index:
             free_bytes -= len(self._get_payload(first_index - 1).data) + 1
             if free_bytes < 0 or self._log.get_position(first_index - 1).term < self._log.term:

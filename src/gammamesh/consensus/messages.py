@@ -96,7 +96,8 @@ class Ack(Struct, frozen=True):
 class Reject(Struct, frozen=True):
     """The sender lacks the entries after `hint`, its last that may match, through `last_index`.
 
-    With `needs_data`, it has failed to rebuild one of them from its reference.
+    With `needs_data`, it has failed to rebuild one of them from its reference. `next_gap` holds the
+    first and last index of the next entries that it lacks.
     """
 
     term: int
@@ -104,6 +105,7 @@ class Reject(Struct, frozen=True):
     last_index: int
     needs_snapshot: bool
     needs_data: bool = False
+    next_gap: tuple[int, int] | None = None
 
 
 class SnapshotChunk(Struct, frozen=True):

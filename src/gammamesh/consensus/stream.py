@@ -4,6 +4,7 @@ New entries go to all followers at once (see `leader`). A stream only fills the 
 follower reports.
 """
 
+import math
 import zlib
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass
@@ -54,7 +55,8 @@ class FollowerStream:
         self._make_snapshot = make_snapshot
         self._first_index, self._next_index, self._last_index = 1, 1, 0
         """The gap that is being filled, and its first unsent entry."""
-        self._needs_data = False
+        self._data_index = 0
+        """The entries through this one are sent whole."""
         self._attempt = 1
         self._transfer: SnapshotTransfer | None = None
         self._snapshot_threshold_bytes: float = size_limits.log_catch_up_bytes
@@ -66,13 +68,16 @@ class FollowerStream:
         return self._next_index <= self._last_index
 
     @property
-    def has_short_gap(self) -> bool:
-        """Whether one message fills the rest of the gap."""
+    def has_gap(self) -> bool:
+        return self._transfer is not None or self._first_index <= self._last_index
+
+    def count_unsent_messages(self) -> float:
+        """Return about how many messages fill the rest of the gap, less one."""
         log, previous_index = self._log, self._next_index - 1
         if self._transfer is not None or previous_index < log.base.log_index:
-            return False
+            return math.inf
         byte_count = log.count_bytes(previous_index, max(previous_index, self._last_index - 1))
-        return byte_count <= self._size_limits.message_bytes
+        return byte_count / self._size_limits.message_bytes
 
     def fill_gap(self, hint: LogPosition, last_index: int, now: float) -> None:
         """Send through `last_index`, from after what can match a log that holds `hint`."""
@@ -113,14 +118,16 @@ class FollowerStream:
             self._start_transfer(self._request_snapshot())
         elif (
             is_overdue
-            or reject.needs_data > self._needs_data
+            or (reject.needs_data and reject.hint.log_index >= self._data_index)
             or self._first_index > self._last_index
             or (self.match_index < reject.last_index < self._first_index)
         ):
             # A compacted log cannot tell that the hint conflicts, but the follower lacks the last.
             hint_index = min(reject.hint.log_index, reject.last_index - 1)
             self.fill_gap(LogPosition(reject.hint.term, hint_index), reject.last_index, now)
-            self._needs_data = reject.needs_data
+            self._data_index = self._last_index * reject.needs_data
+        else:
+            self._skip_held_entries(reject)
 
     def receive_snapshot_ack(self, ack: SnapshotAck) -> None:
         if self._transfer is not None and ack.attempt == self._attempt:
@@ -141,7 +148,7 @@ class FollowerStream:
         entries = log.read_entries(self._next_index, self._size_limits.message_bytes)
         del entries[self._last_index - previous.log_index :]
         self._next_index += len(entries)
-        references = {} if self._needs_data else references
+        references = {} if previous.log_index < self._data_index else references
         payloads = tuple(
             (term, references.get(index) or Payload(data)) for index, term, data in entries
         )
@@ -153,6 +160,17 @@ class FollowerStream:
         self._next_index = max(self._next_index, log_index + 1)
         if self._transfer and log_index >= self._transfer.snapshot.position.log_index:
             self._transfer = None
+
+    def _skip_held_entries(self, reject: Reject) -> None:
+        """Continue with the first unsent entry that `reject` reports as missing."""
+        first_index, last_index = self._next_index, reject.last_index
+        if last_index < self._next_index and reject.next_gap is not None:
+            first_index, last_index = reject.next_gap
+        last_index = min(last_index, self._log.last.log_index)
+        if self._next_index <= last_index >= first_index:
+            self._next_index, self._last_index = max(self._next_index, first_index), last_index
+        else:
+            self._last_index = min(self._last_index, self._next_index - 1)
 
     def _choose_snapshot_or_log(self) -> None:
         log, previous_index = self._log, self._next_index - 1

@@ -9,7 +9,6 @@ import math
 from dataclasses import dataclass, field
 
 import numpy as np
-from numpy.typing import NDArray
 
 from gammamesh.consensus.limits import MAX_BUFFERED_ENTRY_COUNT
 from gammamesh.consensus.messages import expand_index_tag, get_index_tag
@@ -24,7 +23,13 @@ from gammamesh.protocol.codec.count_requests import (
     encode_reply,
     encode_request,
 )
-from gammamesh.protocol.codec.packed import NO_KEYS, PackedReadings, sort_readings, unpack_floors
+from gammamesh.protocol.codec.packed import (
+    NO_KEYS,
+    NO_READINGS,
+    PackedReadings,
+    sort_readings,
+    unpack_floors,
+)
 from gammamesh.protocol.link.port import FRAME_OVERHEAD_BYTES, Priority, Radio
 from gammamesh.region import messages
 from gammamesh.region.entries import is_reading_entry
@@ -33,6 +38,7 @@ from gammamesh.region.log_tail import LogTail
 from gammamesh.region.pending import PendingReadings
 
 MAX_DATAGRAM_BYTES = 200
+MIN_KEPT_ENTRY_COUNT = 64
 DIGEST_BYTES, MIN_SAVED_BYTES = 7, 8
 MAX_REQUESTED_SHARE, SHARE_DECAY = 0.7, 1 / 32
 """Entries carry their counts while the followers together request more than this share of them.
@@ -73,7 +79,7 @@ class ReferenceSender:
         self._peer_addresses = peer_addresses
         self._radio = radio
         self._raft = raft
-        self._counts: dict[int, NDArray[np.int32]] = {}
+        self._readings: dict[int, PackedReadings] = {}
         """By log index, for the references that a follower may still have to rebuild."""
         self._replies: dict[tuple[int, int], bytes] = {}
         """By rank and log index."""
@@ -81,6 +87,18 @@ class ReferenceSender:
         self._requested_share = self._parity_bytes = 0.0
         self._replied_at: dict[tuple[int, int], float] = {}
         """By rank and log index: when the last reply is expected to arrive."""
+
+    def record_entry(self, log_index: int, readings: PackedReadings) -> None:
+        """Call on every replica for each entry, since the next leader may be asked for counts."""
+        self._readings[log_index] = readings
+        first_index, leadership = log_index - MIN_KEPT_ENTRY_COUNT, self._raft.leadership
+        for stream in leadership.streams.values() if leadership else ():
+            first_index = first_index if stream.is_silent else min(first_index, stream.match_index)
+        first_index = max(first_index, log_index - MAX_BUFFERED_ENTRY_COUNT)
+        while (oldest_index := next(iter(self._readings))) <= first_index:
+            del self._readings[oldest_index]
+            for rank in self._peer_addresses:
+                self._replied_at.pop((rank, oldest_index), None)
 
     def build_reference(
         self, data: bytes, key_bytes: int, readings: PackedReadings
@@ -92,22 +110,11 @@ class ReferenceSender:
         saved_bytes = len(data) - key_bytes - DIGEST_BYTES
         if saved_bytes < MIN_SAVED_BYTES or self._requested_share > MAX_REQUESTED_SHARE:
             return None
-        log_index, streams = self._raft.last_position.log_index + 1, self._raft.leadership.streams
-        first_index = min(
-            (stream.match_index for stream in streams.values() if not stream.is_silent),
-            default=log_index,
-        )
-        first_index = max(first_index, log_index - MAX_BUFFERED_ENTRY_COUNT)
-        self._counts = {key: item for key, item in self._counts.items() if key > first_index}
-        self._replied_at = {
-            key: at for key, at in self._replied_at.items() if key[1] in self._counts
-        }
-        counts = sort_readings(readings)[1]
-        self._counts[log_index] = counts.astype(np.int32)
         self._parity_bytes = max(self._parity_bytes - PARITY_FALL_BYTES, 0)
         byte_count = min(int(self._parity_bytes), saved_bytes // 2) * self._radio.is_shared
-        if byte_count < MIN_PARITY_BYTES or len(counts) > parity.MAX_READING_COUNT:
+        if byte_count < MIN_PARITY_BYTES or readings.shape[1] > parity.MAX_READING_COUNT:
             return b"\0" + data[:key_bytes]
+        counts = sort_readings(readings)[1]
         return bytes([byte_count]) + parity.compute_parity(counts, byte_count) + data[:key_bytes]
 
     def receive_request(self, rank: int, payload: bytes, now: float) -> None:
@@ -122,9 +129,8 @@ class ReferenceSender:
             )
         elif now - self._radio.get_frame_transit_s() < replied_at:
             return  # The request left before the reply arrived.
-        self._replied_at[rank, log_index] = math.inf
-        counts = self._counts.get(log_index, NO_KEYS)
-        counts = counts[flags > 0].astype(np.int64) if len(counts) == len(flags) else NO_KEYS
+        counts = sort_readings(self._readings.get(log_index, NO_READINGS))[1]
+        counts = counts[flags > 0] if len(counts) == len(flags) else NO_KEYS
         reply = encode_reply(CountReply(index_tag, rank, counts))
         self._replies[rank, log_index] = messages.COUNT_REPLY + reply
         self._reply_deadline = min(self._reply_deadline, now + COMMIT_WAIT_S)
@@ -146,7 +152,8 @@ class ReferenceSender:
             byte_count = radio.get_transmitter_backlog_bytes(peer, Priority.CONTROL)
             start_at = max(radio.get_busy_until(peer), now + delay_s)
             frame_s = (byte_count + FRAME_OVERHEAD_BYTES) / radio.bytes_per_s
-            self._replied_at[rank, log_index] = start_at + frame_s
+            if log_index in self._readings:
+                self._replied_at[rank, log_index] = start_at + frame_s
         return math.inf
 
 

@@ -30,7 +30,10 @@ def test_search_finds_the_loss_when_a_rule_is_removed(name):
     assert any("RESTART" in step for step in result.trace)
 
 
-@pytest.mark.parametrize("name", ["skips the digest", "acknowledges a buffered entry"])
+@pytest.mark.parametrize(
+    "name",
+    ["skips the digest", "acknowledges a buffered entry", "keeps any entry of an earlier leader"],
+)
 def test_search_finds_the_violation_when_a_follower_acknowledges_what_it_lacks(name):
     mutate, bounds = MUTANTS[name]
     assert "committed" in Search(bounds, mutate).run().violation

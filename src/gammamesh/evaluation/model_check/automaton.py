@@ -45,7 +45,7 @@ IGNORED_ATTRIBUTES = frozenset(
         "_references",
         "has_bulk_repair",
         "held_index",
-        "_needs_data",
+        "_data_index",
         "_refused_index",
         "last_probe",
     }

@@ -45,6 +45,11 @@ class ReceiverWithEarlyAcks(LogReceiver):
         return [*answers, *(Ack(message.term, log_index, is_voter) for log_index in self._buffer)]
 
 
+class ReceiverWithoutTermCheck(LogReceiver):
+    def _is_confirmed(self, position: LogPosition, leader_position: LogPosition) -> bool:
+        return position.log_index <= leader_position.log_index
+
+
 class NodeWithReceiver(RaftNode):
     receiver_type: type[LogReceiver]
 
@@ -91,6 +96,9 @@ MUTANTS = {
     "skips the digest": Mutant(partial(replace_receiver, ReceiverWithoutDigest), ONE_REFERENCE),
     "acknowledges a buffered entry": Mutant(
         partial(replace_receiver, ReceiverWithEarlyAcks), ONE_REFERENCE
+    ),
+    "keeps any entry of an earlier leader": Mutant(
+        partial(replace_receiver, ReceiverWithoutTermCheck), Bounds(2, 0, 0, proposal_count=1)
     ),
     "trusts its disk, as plain Raft does": Mutant(trust_disk, ONE_ROLLBACK),
     "votes below the polled log positions": Mutant(remove_floor, ONE_ROLLBACK),
