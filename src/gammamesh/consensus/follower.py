@@ -52,7 +52,9 @@ class LogReceiver:
         self._log = log
         self._rebuild_entry = rebuild_entry
         self._buffer: dict[int, _BufferedEntry] = {}
-        self._unconfirmed = earlier._unconfirmed | earlier._buffer if earlier else {}
+        self._unconfirmed: dict[int, _BufferedEntry] = (
+            earlier._unconfirmed | earlier._buffer if earlier else {}
+        )
         self._refused_index = 0
         """The last entry whose rebuilt data did not match its digest."""
         self._has_matched = False
