@@ -75,17 +75,31 @@ def browser():
         yield browser
 
 
-@pytest.fixture
-def page(browser):
-    """A page that fails its test on any script error or violation of the security policy."""
+def open_page(browser, **context_options):
+    """Yield a page that fails its test on any script error or violation of the security policy."""
     errors = []
-    context = browser.new_context(viewport={"width": 1440, "height": 900}, reduced_motion="reduce")
-    page = context.new_page()
+    page = browser.new_context(**context_options).new_page()
     page.on("pageerror", lambda error: errors.append(error.stack))
     page.on("console", lambda entry: "Security Policy" in entry.text and errors.append(entry.text))
     yield page
     page.context.close()
     assert errors == []
+
+
+@pytest.fixture
+def page(browser):
+    yield from open_page(browser, viewport={"width": 1440, "height": 900}, reduced_motion="reduce")
+
+
+@pytest.fixture
+def phone(browser):
+    from tests.desk.chromium import TIMEOUT_MS
+    from tests.desk.console.screen import PHONE_VIEWPORT
+
+    options = {"is_mobile": True, "has_touch": True, "permissions": ["geolocation"]}
+    for page in open_page(browser, viewport=PHONE_VIEWPORT, **options):
+        page.set_default_timeout(TIMEOUT_MS)
+        yield page
 
 
 @pytest.fixture

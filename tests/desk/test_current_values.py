@@ -144,7 +144,7 @@ def test_outage_that_worsens_stays_unwatched(fields):
 
 
 def test_evidence_age_is_not_understated_after_a_restart(create_desk, monkeypatch):
-    monkeypatch.setattr("gammamesh.desk.service.EVIDENCE_STORE_INTERVAL_S", 0.05)
+    monkeypatch.setattr("gammamesh.desk.service.CHECKPOINT_INTERVAL_S", 0.05)
     desk = create_desk().start()
     desk.link.status_changes[0] = {"evidence_age_s": 300.0}
     desk.publish(build_decision(0, 1, time_s=int(desk.clock.read_site_time())))

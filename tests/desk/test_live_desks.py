@@ -45,9 +45,11 @@ def test_escalation_threat_and_outage_reach_the_receiver_and_the_other_desk(clus
     wait_until(lambda: "escalated" in list_events())
     incident_id = receiver.list_kept_payloads()[0]["incident"]["incident"]
     path = f"/api/incidents/{incident_id}/disposition"
-    _, is_replicated = first.post_action(path, operator="Operator 1", disposition="threat")
-    assert is_replicated
+    record, is_replicated = first.post_action(path, operator="Operator 1", disposition="threat")
+    if not is_replicated:  # A busy peer can need more than the 2 s for which the answer waits.
+        wait_until(lambda: first.get_json("/api/overview")["unreplicated_record_ids"] == [])
     cluster.kill_process("desk-0")
+    assert record in second.get_json(f"/api/incidents/{incident_id}")["records"]
     wait_until(lambda: "disposition" in list_events())
     for payload in receiver.list_kept_payloads():
         assert (payload["exercise"], "<status>Exercise</status>" in payload["cap"]) == (True, True)

@@ -69,10 +69,10 @@ def fetch_package(desk, **parameters):
     return archive
 
 
-def read_measurements(archive, directory):
+def read_measurements(archive, directory, name=N42_NAME):
     """Return the foreground's and the background's measurements."""
     file = SpecUtils.SpecFile()
-    file.loadFile(archive.extract(N42_NAME, directory), SpecUtils.ParserType.Auto)
+    file.loadFile(archive.extract(name, directory), SpecUtils.ParserType.Auto)
     return (
         [item for item in file.measurements() if item.sourceType() == source_type]
         for source_type in (SpecUtils.SourceType.Foreground, SpecUtils.SourceType.Background)

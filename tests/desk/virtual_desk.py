@@ -88,7 +88,14 @@ def build_estimate(incident, time_s, strength_cps=4.0, **fields):
 
 class VirtualDesk:
     def __init__(
-        self, clock: VirtualClock, index=0, config=CONFIG, histories=(), records=(), previous=None
+        self,
+        clock: VirtualClock,
+        index=0,
+        config=CONFIG,
+        histories=(),
+        records=(),
+        previous=None,
+        checkpoint=None,
     ):
         """It has the notifications and the received decisions of `previous`."""
         self.clock, self.index, self.store = clock, index, MemoryStore()
@@ -117,6 +124,7 @@ class VirtualDesk:
             GEOCODER,
             SiteClock(),
             lambda regions: self.read_replication(regions),
+            checkpoint,
         )
         self.announcer = Announcer(
             self.projection, self.supervisor, self.log, self.outbox, SiteClock(), lambda region: 0
@@ -125,9 +133,11 @@ class VirtualDesk:
     def read_replication(self, regions) -> ReplicationStatus:
         return self.replication
 
-    def build_restarted(self, config=CONFIG) -> "VirtualDesk":
+    def build_restarted(self, config=CONFIG, checkpoint=None) -> "VirtualDesk":
         histories = [item for region in self.histories.values() for item in region.values()]
-        return VirtualDesk(self.clock, self.index, config, histories, self.log.records, self)
+        return VirtualDesk(
+            self.clock, self.index, config, histories, self.log.records, self, checkpoint
+        )
 
     def receive(self, decision) -> None:
         region, now = decision.region, self.clock.time_s

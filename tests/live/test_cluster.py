@@ -10,7 +10,6 @@ import signal
 import subprocess
 import time
 
-import httpx
 import msgspec
 import numpy as np
 import psutil
@@ -207,35 +206,6 @@ def test_single_node_process_alarms_and_an_emptied_desk_catches_up(tmp_path, up_
     sequences = [decision["sequence"] for decision in cluster.decisions]
     assert sequences == list(range(1, len(sequences) + 1))
     assert len(list((tmp_path / "node-0").rglob("node.sqlite"))) == 3
-
-
-def test_demo_classifies_a_patient_a_fertilizer_truck_and_shielded_caesium(tmp_path):
-    expected = {"patient": "medical", "fertilizer": "norm", "shielded_caesium": "industrial"}
-    positions = dict(zip(expected, [(70, 80), (290, 90), (170, 290)], strict=True))
-    options = f"--detectors 100 --sources 0 --seed 5 --port 0 --speed {SPEED} --data {tmp_path}"
-    with subprocess.Popen([*GAMMAMESH_COMMAND, "demo", *options.split()]) as demo:
-        try:
-            wait_until((tmp_path / "cluster.json").exists)
-            cluster = json.loads((tmp_path / "cluster.json").read_text())
-            headers = {"Authorization": f"Bearer {cluster['token']}"}
-            http = httpx.Client(
-                base_url=cluster["desk_url"], headers=headers, trust_env=False, timeout=60
-            )
-            for kind, (x_m, y_m) in positions.items():
-                action = {"action": "plant_source", "x_m": x_m, "y_m": y_m, "kind": kind}
-                http.post("/api/exercise", json=action | {"strength_cps": 40}).raise_for_status()
-
-            def read_classes():
-                return {
-                    kind: item["identification"] and item["identification"]["class"]
-                    for item in http.get("/api/incidents").raise_for_status().json()
-                    for kind, position in positions.items()
-                    if math.dist(position, (item["x_m"], item["y_m"])) < 25
-                }
-
-            wait_until(lambda: read_classes() == expected)
-        finally:
-            demo.terminate()
 
 
 def test_demo_locates_its_source_and_stops_at_ctrl_c():

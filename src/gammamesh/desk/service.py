@@ -66,7 +66,7 @@ LOST_SOURCE_INTERVAL_S = 3.0
 INSPECTION_INTERVAL_S = 2.0
 HEALTH_SETTLING_S = 10.0
 """A link that returns first delivers the health reports that it had queued."""
-EVIDENCE_STORE_INTERVAL_S = 10.0
+CHECKPOINT_INTERVAL_S = 10.0
 STORE_CHECK_INTERVAL_S = 1.0
 IDLE_TIMEOUT_S = 60.0
 OUTAGE_REASONS = (Reason.DETECTORS_SILENT, Reason.EVIDENCE_GAP)
@@ -155,6 +155,7 @@ class Desk:
             self.geocoder,
             clock,
             self._read_replication,
+            initial.incident_checkpoint,
         )
         self.announcer = Announcer(
             self.incidents,
@@ -235,7 +236,8 @@ class Desk:
             tasks.create_task(self._share_lost_histories())
             tasks.create_task(self._send_lost_sources())
             tasks.create_task(self._watch_store())
-            tasks.create_task(self._store_evidence_times())
+            tasks.create_task(self._store_checkpoints())
+            tasks.create_task(self.supervisor.build_deferred_incidents())
             tasks.create_task(self.attachments.run())
             tasks.create_task(self.identifier.run())
             if self.tak is not None:
@@ -253,10 +255,11 @@ class Desk:
             await self.store.retry_writes()
             await asyncio.sleep(STORE_CHECK_INTERVAL_S)
 
-    async def _store_evidence_times(self) -> None:
+    async def _store_checkpoints(self) -> None:
         while True:
-            await asyncio.sleep(EVIDENCE_STORE_INTERVAL_S / self.clock.speed)
+            await asyncio.sleep(CHECKPOINT_INTERVAL_S / self.clock.speed)
             await self.store.write_evidence_times(self.statuses.evidence_times_s)
+            await self.store.write_incident_checkpoint(self.supervisor.build_checkpoint())
 
     async def _run_inspections(self) -> None:
         """Reading the statuses also keeps the outages current while no client asks for them."""

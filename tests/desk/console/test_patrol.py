@@ -11,7 +11,7 @@ import segno
 from playwright.sync_api import expect
 from pyproj import Geod
 
-from tests.desk.chromium import TIMEOUT_MS, capture_pixels
+from tests.desk.chromium import capture_pixels
 from tests.desk.console.screen import PHONE_VIEWPORT, build_alarm_source
 from tests.desk.scripted_desk import build_decision, build_plan
 from tests.desk.test_attachments import SPECTRUM
@@ -21,21 +21,6 @@ pytestmark = pytest.mark.browser
 GEOD = Geod(ellps="WGS84")
 INCIDENT = "/api/incidents/0-2"
 MARKUP = "<img src=x onerror=alert(1)>"
-
-
-@pytest.fixture
-def phone(browser):
-    errors = []
-    context = browser.new_context(
-        viewport=PHONE_VIEWPORT, is_mobile=True, has_touch=True, permissions=["geolocation"]
-    )
-    page = context.new_page()
-    page.set_default_timeout(TIMEOUT_MS)
-    page.on("pageerror", lambda error: errors.append(error.stack))
-    page.on("console", lambda entry: "Security Policy" in entry.text and errors.append(entry.text))
-    yield page
-    context.close()
-    assert errors == []
 
 
 def dispatch_patrol(phone, *desks, **fields):

@@ -213,7 +213,7 @@ async def list_acceptances(
     """The accepted backgrounds, until their regions have logged a revocation."""
     registry = desk.supervisor.acceptances
     items = registry.backgrounds.values() if include_revoked else registry.list_current()
-    return build_json_response(search.select_items(items))
+    return build_json_response(await search.select_items(items))
 
 
 @router.post("/acceptances/{acceptance_id}/revoke", **describe_action(Action))

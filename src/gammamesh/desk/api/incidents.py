@@ -35,6 +35,7 @@ PLOT_DURATION_S = 240
 PLOT_STEP_S = 20
 PLOT_DELAY_S = 4
 FEED_ENTRY_COUNT = 200
+HISTORY_TIMEOUT_S = 20.0
 INCOMPLETE_HEADER = "X-Incomplete-Regions"
 
 router = APIRouter(prefix="/api", tags=["incidents"])
@@ -59,16 +60,31 @@ def require_entry(desk: Desk, incident_id: str) -> Entry:
     return entry
 
 
-async def select_incidents(desk: Desk, search: Search, include_closed: bool) -> list[Incident]:
+async def _require_closed_incidents(desk: Desk) -> None:
+    deferred_ids = desk.incidents.deferred_ids
+    await desk.supervisor.changed.wait_until(lambda: not deferred_ids, HISTORY_TIMEOUT_S)
+    if deferred_ids:
+        message = (
+            f"This desk has yet to load {len(deferred_ids):,} closed incidents after its start."
+        )
+        raise HTTPException(503, message, RETRY_HEADERS)
+
+
+async def select_incidents(
+    desk: Desk, search: Search, include_closed: bool, limit: int | None = None
+) -> list[Incident]:
+    """Return the newest `limit` incidents that `search` selects, oldest first."""
     await desk.statuses.wait_for_start(range(len(desk.plan.layouts)))
     if not desk.incidents.open_incidents:
         await desk.statuses.wait_for_first_fetch()
     incidents = list(desk.incidents.open_incidents.values())
     if include_closed:
+        await _require_closed_incidents(desk)
         incidents = [entry.incident for entry in desk.incidents.entries.values()]
     if not incidents:
         require_published_decisions(desk)
-    return sorted(search.select_items(incidents), key=lambda item: (item.opened_at, item.incident))
+    incidents.sort(key=lambda item: (item.opened_at, item.incident), reverse=True)
+    return (await search.select_items(incidents, limit))[::-1]
 
 
 @router.get("/incidents", **describe_route(list[Incident]))
@@ -79,8 +95,8 @@ async def list_incidents(
     limit: Annotated[int | None, Query(ge=1, description="Only the newest.")] = None,
 ) -> Response:
     """The open incidents, oldest first."""
-    incidents = await select_incidents(desk, search, include_closed)
-    return build_json_response(incidents[-(limit or 0) :], build_completeness_headers(desk))
+    incidents = await select_incidents(desk, search, include_closed, limit)
+    return build_json_response(incidents, build_completeness_headers(desk))
 
 
 @router.get("/incidents.geojson", **describe_route(dict[str, Any], None, "application/geo+json"))

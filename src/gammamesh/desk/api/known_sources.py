@@ -155,7 +155,7 @@ async def list_known_sources(
     """The registrations that are valid now."""
     registry = desk.supervisor.known_sources
     items = registry.known_sources.values() if include_ended else registry.list_valid(time.time())
-    return build_json_response(search.select_items(items))
+    return build_json_response(await search.select_items(items))
 
 
 @router.post("", **describe_action(Registration))

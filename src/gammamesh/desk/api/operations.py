@@ -159,7 +159,7 @@ async def list_inspections(
 ) -> Response:
     """The open inspection items."""
     items = desk.inspections.list_items(include_closed)
-    return build_json_response(search.select_items(items))
+    return build_json_response(await search.select_items(items))
 
 
 def require_inspection(desk: Desk, item_id: str) -> None:
@@ -217,7 +217,7 @@ async def get_handover(desk: ViewerDesk) -> Response:
 @router.get("/handovers", **describe_route(list[Record]))
 async def list_handovers(desk: ViewerDesk, search: Search) -> Response:
     """Every signed handover, newest first."""
-    return build_json_response(search.select_items(list_newest_handovers(desk)))
+    return build_json_response(await search.select_items(list_newest_handovers(desk)))
 
 
 @router.post("/handover", **describe_action(Action))

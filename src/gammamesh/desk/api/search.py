@@ -1,7 +1,9 @@
 """The parameters `q`, `from` and `to`, which select items of the history."""
 
+import asyncio
 import math
 import re
+import time
 from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from datetime import UTC, datetime, tzinfo
@@ -28,9 +30,13 @@ MOMENT_PATTERN = re.compile(
 """A date or a time of day, as ISO 8601 or the console writes it, in lower case."""
 WORD_PATTERN = re.compile(rf"(?:{MOMENT_PATTERN.pattern})(?=,?(?:\s|$))|[^\s,]\S*")
 INCIDENT_ID_PATTERN = re.compile(r"\d+-\d+(\.\d+)*")
+LITERAL_PATTERN = re.compile(r"\w+(-\w+)?")
+"""A word that can match only as it is written: no date, time or degrees, and no JSON escape."""
 TIME_DESCRIPTION = "Unix time, or an ISO 8601 date or time, in time_zone unless it has an offset."
 MAX_UNIX_TIME = 1e11
 """Later times would overflow a date in some time zones."""
+MAX_BLOCKING_S = 0.005
+"""A search shares the event loop with the radio link and the alarms."""
 
 Item = TypeVar("Item", bound=AcceptedBackground | Incident | InspectionItem | KnownSource | Record)
 
@@ -47,23 +53,29 @@ class HistoryFilter:
     to_at: float = math.inf
     zone: tzinfo = UTC
 
-    def select_items(self, items: Iterable[Item]) -> list[Item]:
-        """Return the `items` that began in the period, and in whose texts every word occurs.
+    async def select_items(self, items: Iterable[Item], limit: int | None = None) -> list[Item]:
+        """Return the first `limit` of the `items` that began in the period and have every word.
 
         A word matches an id, or anything in the form of an incident's id, only as a whole.
         """
-        return [
-            item
-            for item in items
-            if self.from_at <= _get_start_time(item) < self.to_at and self._has_words(item)
-        ]
+        selected: list[Item] = []
+        resumed_at = time.monotonic()
+        for item in list(items):
+            if self.from_at <= _get_start_time(item) < self.to_at and self._has_words(item):
+                selected.append(item)
+            if len(selected) == limit:
+                break
+            if self.words and time.monotonic() - resumed_at > MAX_BLOCKING_S:
+                await asyncio.sleep(0)
+                resumed_at = time.monotonic()
+        return selected
 
     def _has_words(self, item: object) -> bool:
         if not self.words:
             return True
         # Walking an item's fields takes much longer than this, which rules out most items.
         encoded = msgspec.json.encode(item).decode().casefold()
-        if any(word.isalnum() and word not in encoded for word in self.words):
+        if any(word not in encoded and LITERAL_PATTERN.fullmatch(word) for word in self.words):
             return False
         fields = list(_list_texts(msgspec.to_builtins(item), self.zone))
         return all(any(_has_word(*field, word) for field in fields) for word in self.words)

@@ -58,6 +58,9 @@ class IncidentProjection:
     not grow with the history.
     """
 
+    _build_context: tuple[KnownSourceRegistry, AcceptanceRegistry, float]
+    """The arguments of the last `refresh`."""
+
     def __init__(
         self,
         geocoder: ReverseGeocoder,
@@ -68,7 +71,10 @@ class IncidentProjection:
         self._target_strength_cps = target_strength_cps
         self._records_by_subject = records_by_subject
         self._stale_ids: set[str] = set()
+        self._changed_ids: list[str] = []
         self._escalated_ids: set[str] = set()
+        self.deferred_ids: dict[str, None] = {}
+        """Of the closed incidents that `entries` still lacks after a start, oldest first."""
         self.attention_times: dict[str, float] = {}
         """The `attention_at` of each incident that has one."""
         self.index = HistoryIndex()
@@ -88,8 +94,25 @@ class IncidentProjection:
             self._stale_ids.update(
                 incident_id
                 for incident_id in self.index.list_nearby_in_time(first_s, math.inf)
-                if incident_id in self.entries and any(self.entries[incident_id].evidence.match)
+                if incident_id in self.deferred_ids
+                or (incident_id in self.entries and any(self.entries[incident_id].evidence.match))
             )
+
+    def defer_incidents(self, open_ids: Iterable[str], updated_before_at: float) -> None:
+        """Keep the first `refresh` from building the incidents that are known to be closed.
+
+        Those are all but `open_ids`, and but any that a decision since `updated_before_at` affects.
+        """
+        histories = self.index.list_all_histories()
+        self.deferred_ids = dict.fromkeys(item.source.incident for item in histories)
+        self._stale_ids.clear()
+        self.add_histories(item for item in histories if item.updated_at >= updated_before_at)
+        self.invalidate([*open_ids, *self.index.list_accepted_ids()])
+
+    def invalidate_deferred(self, count: int) -> None:
+        """Have the next `refresh` build the `count` newest deferred incidents."""
+        for _ in range(min(count, len(self.deferred_ids))):
+            self._stale_ids.add(self.deferred_ids.popitem()[0])
 
     def invalidate(self, subjects: Iterable[str]) -> None:
         self._stale_ids.update(subject for subject in subjects if subject in self.index)
@@ -101,6 +124,11 @@ class IncidentProjection:
             for key, entry in self.entries.items()
             if entry.evidence.match.limits and any(map(is_affected, entry.evidence.histories))
         )
+        self.invalidate(
+            key
+            for key in self.deferred_ids
+            if any(map(is_affected, self.index.list_histories(key)))
+        )
 
     def mark_escalated(self, incident_id: str) -> None:
         """The mark lasts until the incident no longer needs attention."""
@@ -109,7 +137,10 @@ class IncidentProjection:
 
     def find_entry(self, incident_id: str) -> Entry | None:
         """Return the incident that `incident_id` names or was merged into."""
-        return self.entries.get(self.index.list_members(incident_id)[0])
+        members = self.index.list_members(incident_id)
+        if not self.deferred_ids.keys().isdisjoint(members):
+            self._rebuild_incident(members)
+        return self.entries.get(members[0])
 
     def list_by_severity(self) -> list[Incident]:
         """Return the open incidents: escalated, sounding, threats, present, then by strength."""
@@ -138,31 +169,38 @@ class IncidentProjection:
         )
         groups = {tuple(self.index.list_members(item)) for item in self._stale_ids}
         self._stale_ids.clear()
-        changed_ids = []
+        self._build_context = known_sources, acceptances, unix_time
         for members in sorted(groups):
-            incident_id = members[0]
-            histories = self.index.list_histories(incident_id)
-            match = known_sources.match_incident(histories, self.index, unix_time)
-            is_reopening = acceptances.is_any_revoking(_list_ending_keys(histories))
-            is_reopening |= not self.index.has_history(incident_id)
-            evidence = Evidence(histories, match, is_reopening)
-            entry = self._build_entry(members, evidence, known_sources, acceptances, unix_time)
-            if entry != self.entries.get(incident_id):
-                changed_ids.append(incident_id)
-            for absorbed_id in members[1:]:
-                for mapping in (self.entries, self.open_incidents, self.conflicts):
-                    mapping.pop(absorbed_id, None)
-            for member in members:
-                self.attention_times.pop(member, None)
-            if entry.incident.attention_at is not None:
-                self.attention_times[incident_id] = entry.incident.attention_at
-            self.entries[incident_id], self.open_incidents[incident_id] = entry, entry.incident
-            if entry.incident.state == "closed":
-                del self.open_incidents[incident_id]
-            self.conflicts.pop(incident_id, None)
-            if conflicts := list_incident_conflicts(entry.incident, entry.assessment.disposition):
-                self.conflicts[incident_id] = conflicts
+            self._rebuild_incident(members)
+        changed_ids, self._changed_ids = self._changed_ids, []
         return changed_ids
+
+    def _rebuild_incident(self, members: Sequence[str]) -> None:
+        incident_id, (known_sources, acceptances, unix_time) = members[0], self._build_context
+        histories = self.index.list_histories(incident_id)
+        match = known_sources.match_incident(histories, self.index, unix_time)
+        is_reopening = acceptances.is_any_revoking(_list_ending_keys(histories))
+        is_reopening |= not self.index.has_history(incident_id)
+        evidence = Evidence(histories, match, is_reopening)
+        entry = self._build_entry(members, evidence, known_sources, acceptances, unix_time)
+        if entry != self.entries.get(incident_id):
+            self._changed_ids.append(incident_id)
+        for absorbed_id in members[1:]:
+            for mapping in (self.entries, self.open_incidents, self.conflicts):
+                mapping.pop(absorbed_id, None)
+        for member in members:
+            self.attention_times.pop(member, None)
+            self.deferred_ids.pop(member, None)
+        if entry.incident.attention_at is not None:
+            self.attention_times[incident_id] = entry.incident.attention_at
+        self.entries[incident_id] = entry
+        if entry.incident.state == "closed":
+            self.open_incidents.pop(incident_id, None)
+        else:
+            self.open_incidents[incident_id] = entry.incident
+        self.conflicts.pop(incident_id, None)
+        if conflicts := list_incident_conflicts(entry.incident, entry.assessment.disposition):
+            self.conflicts[incident_id] = conflicts
 
     def _build_entry(
         self,

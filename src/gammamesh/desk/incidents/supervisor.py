@@ -1,5 +1,6 @@
 """Keeps incidents current, and escalates the unacknowledged ones."""
 
+import asyncio
 import math
 import time
 from collections.abc import Iterable, Mapping, Sequence
@@ -22,11 +23,17 @@ from gammamesh.desk.incidents.registration import precedes_record
 from gammamesh.desk.incidents.replication import ReplicationReader, ReplicationStatus
 from gammamesh.desk.incidents.reused_keys import spread_references
 from gammamesh.desk.incidents.upgrade import record_upgrade
+from gammamesh.desk.types.checkpoint import IncidentCheckpoint
 from gammamesh.desk.types.histories import RegionIncidentHistory, replace_open_end
 from gammamesh.desk.types.records import Record
 from gammamesh.desk.types.schema import Incident
 from gammamesh.model.decision import Acceptance
 from gammamesh.runtime.clock import SiteClock
+
+CHECKPOINT_MARGIN_S = 300.0
+"""A start builds the incidents with a decision this soon before the checkpoint, closed or not."""
+DEFERRED_BATCH_SIZE, DEFERRED_BATCH_INTERVAL_S = 20, 0.002
+"""An incident takes about 0.7 ms to build, during which the radio link waits."""
 
 
 class AlarmHistory(Protocol):
@@ -58,6 +65,7 @@ class IncidentSupervisor:
         geocoder: ReverseGeocoder,
         clock: SiteClock,
         read_replication: ReplicationReader,
+        checkpoint: IncidentCheckpoint | None = None,
     ) -> None:
         self._projection = projection
         self._log = log
@@ -75,12 +83,38 @@ class IncidentSupervisor:
         self._upgrades = list(record_upgrade(projection.index, log, clock, history.was_quiet))
         # Consoles cache by this revision, so a restart must not repeat its values.
         self.changed = ChangeSignal(int(self.started_at * 1e6))
+        if checkpoint is not None:
+            open_ids = *checkpoint.open_ids, *history.attention_times
+            projection.defer_incidents(open_ids, checkpoint.created_at - CHECKPOINT_MARGIN_S)
         self._index_known_sources()
         self._index_acceptances()
         self._add_lost_histories(log.by_kind["lost_sighting"])
         self._deadlines: dict[tuple[str, float], float] = {}
         self._restore_alarms(history)
+        if checkpoint is not None and (records := log.records[checkpoint.record_count :]):
+            self._handle_records(records)
         log.listeners.append(self._handle_records)
+
+    def build_checkpoint(self) -> IncidentCheckpoint:
+        projection = self._projection
+        open_ids = {*projection.open_incidents, *projection.conflicts, *self.unannounced_ids}
+        return IncidentCheckpoint(time.time(), len(self._log.records), sorted(open_ids))
+
+    async def build_deferred_incidents(self) -> None:
+        """Build the closed incidents in short batches. `changed` fires after the last."""
+        projection = self._projection
+        while projection.deferred_ids:
+            await asyncio.sleep(DEFERRED_BATCH_INTERVAL_S)
+            projection.invalidate_deferred(DEFERRED_BATCH_SIZE)
+            changed_ids = self._refresh_projection()
+            if (
+                any(
+                    key in projection.open_incidents or key in projection.conflicts
+                    for key in changed_ids
+                )
+                or not projection.deferred_ids
+            ):
+                self.changed.notify()
 
     def _restore_alarms(self, history: AlarmHistory) -> None:
         """Build the board. An alarm from before this start keeps its time and its escalation."""
@@ -193,11 +227,11 @@ class IncidentSupervisor:
             key for key, entry in entries.items() if entry.incident.acceptance
         )
 
-    def _refresh_projection(self) -> bool:
+    def _refresh_projection(self) -> list[str]:
         changed_ids = self._projection.refresh(self.known_sources, self.acceptances, time.time())
         self.unannounced_ids.update(changed_ids)
         self._uncorrected_ids.update(changed_ids)
-        return bool(changed_ids)
+        return changed_ids
 
     async def update_incidents(self) -> None:
         """Apply what no request causes: corrections, escalations and expiries."""

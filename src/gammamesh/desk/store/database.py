@@ -15,6 +15,7 @@ import msgspec
 from gammamesh.desk.store.attachment_files import AttachmentFiles
 from gammamesh.desk.store.position_file import PositionFile
 from gammamesh.desk.store.reserve import ReserveFile
+from gammamesh.desk.types.checkpoint import IncidentCheckpoint
 from gammamesh.desk.types.histories import ReceivedDecision, RegionIncidentHistory, update_histories
 from gammamesh.desk.types.notification import Notification
 from gammamesh.desk.types.records import Record
@@ -64,6 +65,7 @@ PUT_WATCH_SEGMENT = "INSERT OR REPLACE INTO watch_log VALUES (?, ?, ?, ?)"
 EVIDENCE_PREFIX = "evidence."
 ATTENTION_PREFIX = "attention."
 UNWATCHED_PREFIX = "unwatched."
+CHECKPOINT_NAME = "incident_checkpoint"
 WRITE_TIMEOUT_S = 5.0
 RESERVE_TIMEOUT_S = 5.0
 READ_TIMEOUT_S = 20.0
@@ -92,6 +94,7 @@ class StoredDesk(NamedTuple):
     notifications: list[Notification]
     pending_notification_keys: list[str]
     watch_end_times: dict[SegmentKey, float]
+    incident_checkpoint: IncidentCheckpoint | None
 
 
 def _encode_row(value: object) -> bytes:
@@ -203,6 +206,8 @@ class DeskStore:
     def _load_state(self, region_count: int) -> StoredDesk:
         execute = self._file.reader.execute
         latest = "SELECT body FROM decisions WHERE region = ? ORDER BY sequence DESC LIMIT 1"
+        counter = "SELECT value FROM counters WHERE name = ?"
+        checkpoints = self._select(IncidentCheckpoint, counter, CHECKPOINT_NAME)
         return StoredDesk(
             latest_decisions=[
                 received
@@ -241,6 +246,7 @@ class DeskStore:
                     "SELECT desk, start_at, end_at FROM watch_log"
                 )
             },
+            incident_checkpoint=next(iter(checkpoints), None),
         )
 
     def _select_counters(self, prefix: str) -> dict[str, Any]:
@@ -315,6 +321,9 @@ class DeskStore:
         await self._write(
             {(PUT_COUNTER, f"{EVIDENCE_PREFIX}{key}"): (value,) for key, value in times_s.items()}
         )
+
+    async def write_incident_checkpoint(self, checkpoint: IncidentCheckpoint) -> None:
+        await self._write({(PUT_COUNTER, CHECKPOINT_NAME): (_encode_row(checkpoint),)})
 
     async def write_unwatched(self, changes: Mapping[int, bool]) -> None:
         """Store, by region, whether it is unwatched."""

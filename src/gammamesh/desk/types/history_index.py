@@ -67,6 +67,9 @@ class HistoryIndex:
             for _, history in sorted(self._histories.get(member, {}).items())
         ]
 
+    def list_all_histories(self) -> list[RegionIncidentHistory]:
+        return [item for by_region in self._histories.values() for item in by_region.values()]
+
     def list_accepted_ids(self) -> set[str]:
         """Return a superset of the survivors that an acceptance has ended."""
         return {self.list_members(incident_id)[0] for incident_id in self._accepted_ids}
