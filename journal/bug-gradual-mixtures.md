@@ -30,7 +30,12 @@ has no field but a common factor has 26 to 31 nats.
 
 **Open.** Both cases stay `undecided` with located items.
 - On 64 detectors, the fringes of three sources can pass for rain, which doubles the thresholds for as long as they stand.
-- A stack takes about 7 cps from a source midway between four detectors. Until the source exceeds that by the target, the region can be `clear`.
-  At 14 cps, what is left fits a rise of the ground as well.
+- A stack takes about 7 cps from a source midway between four detectors. At 14 cps, what is left fits a rise of the ground as well.
+
+**No `clear` while the stack cancels it.** The first 1.3 cps of the growth were accepted as the stack's end after 15 minutes, although that tied with a source. The long-term
+comparison then saw no excess. Shape cannot decide this: a real shadow falls with the square of the distance, as a source does. Time can: after 15 minutes, a departure of up to
+20 minutes has undone most of its shadow. A gradual rise that has undone under half, and has not refuted a source, is now an item that only an alarm or an operator ends. The drift odds of those
+first rises were 1.6 to 6.2 nats on four sites. Three of them were `clear` over 3 to 10 cps before, and none is now. A stack that is taken down over hours gets the item too.
+Not built: an item for every unrefuted departure, which would leave no yard `clear`.
 
 **Tests.** `tests/engine/test_gradual_mixtures.py`. `tests/known_issues/test_open_gradual.py` is expected to fail.

@@ -18,7 +18,7 @@ made a test cover less, or replaced it with one that did.
 | `stacks` seed 0 | Unseen departures may alarm | No alarm, in `tests/known_issues/test_campaign_seeds.py` | **Fails** |
 | `test_a_moving_source_is_handed_over_with_its_id_and_speed` | An error of 0.675 m/s at 2 m/s | Under 0.5 | Passes since [bug-coarse-speeds.md](bug-coarse-speeds.md) |
 | `test_fringe_recovers_level_and_scatter_under_another_attenuation` | A median error of 4% at a scatter of 10% | 3.33% | **Fails**: 3.39% |
-| `test_one_stack_slows_no_alarm_beyond_80_m` | 120 m | 80 m | **Fails**: the graded margin of [yards.md](yards.md) is positive to 115 m |
+| `test_one_stack_slows_no_alarm_beyond_80_m` | 120 m | 80 m | Passes since [the margin's tail is bounded](yards.md#one-stack-is-one-site) |
 
 The fringe's bound is about its typical error: 52 of 100 fresh seeds (from 3680000) exceed it. Three times the iterations leave that at 52.
 Halving the smoothest prior gives the test's seed 3.17%, but 37 still exceed the bound, and that prior also decides first alarms. Neither was kept.

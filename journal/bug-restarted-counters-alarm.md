@@ -46,4 +46,6 @@ On fresh seeds, from 4630000, 4 of 80 restarts alarm (95% bounds: 1.4 to 12%). A
 
 **Tests.** `tests/engine/test_restarts_and_dips.py`. The logged case in `tests/known_issues/test_open_engine.py` is an expected failure.
 
-Seed 3430005 of that test depends on the second of its review. At 1,112 s a fault leads by 17 nats, and at 1,113 s a source by 11, so it is an expected failure.
+**A second cause** showed in seed 3430005: at 1,112 s the group led by 17 nats, and a second later a source by 11. An outage makes several onsets equal, but each has its own
+rain field under no change, and so its own zero. The shielded source had its highest statistic at an onset whose zero was 52 nats lower, and the group was not tested there.
+It now is. Six counters that restart high then alarm on 0 of 40 fresh sites (from 5120000). Among four that restart, all 40 target sources alarm within 90 s, and 39 of 40 brief ones are found.

@@ -30,10 +30,9 @@ separate arrival, so their variance is measured.
 
 **Cost.** The sum starts up to 9 s after the last arrival. Of 160 single sources with ramps, beams and overloads, 18 get a further incident; 20 did.
 
-**Open.** 6 of those 826 sources have no incident. Seed 3570072 is the expected failure
+**Open.** 6 of those 826 sources have no incident. Seed 3570072 is
 `test_a_weak_one_of_eight_sources_that_arrive_together_is_listed` in `tests/engine/test_open_misses.py`. No fix was tried for them.
 
 **Tests.** `tests/engine/test_staggered_arrivals.py`, and `test_strong_sources_that_arrive_seconds_apart_stay_listed_at_their_positions`.
 
-**Still open with the scene.** The case of eight sources passed with `GROUP_NATS` 4.5, and with `COMPONENTS_PER_FIT` 4. It fails with 6.5 and 8 together,
-which other cases need. The cause is not traced.
+**With the scene,** the case of eight sources passes with `GROUP_NATS` 4.5, and failed with 6.5. Why was not traced, so other seeds of that kind may still fail.

@@ -69,10 +69,22 @@ of both ground truths (seeds from 4600000).
 | Greedy, 3 nats lower until 45 s only | 170 / 173 | 38.9 s | 19 |
 | Summed, at three odds | 170 / 173 | 38.1, 38.5, 38.9 s | 54, 33, 16 |
 
-I chose 4.5 nats, with which 1 of 40 fresh groups of five alarmed, and had to undo it: the source of `demo --detectors 100 --seed 1` then never alarmed (`tests/engine/test_demo_source.py`).
-It waited 28 s behind the group. Then a second peak of its own counts, 15 m away and with its onset in the region's first bin, trailed a departed stack by 10 nats, and that departure was
-accepted and absorbed the source. So the odds only exposed another defect, which is open: a rival can be accepted at one peak while the source is unrefuted at the next. My table missed it,
-because it was recorded with all rivals' acceptances disabled. The figures for pulses and restarts were measured at 4.5 nats.
+I chose 4.5 nats, and first had to undo it: the source of `demo --detectors 100 --seed 1` then never alarmed (`tests/engine/test_demo_source.py`).
+It waited 28 s behind the group. Then a second peak of its own counts, 15 m away, trailed a departed stack by 10 nats, and that departure was
+accepted and absorbed the source. My table missed it, because it was recorded with all rivals' acceptances disabled.
+
+The odds only exposed that defect. A second peak is centered on another detector, so it samples the source's position and onset coarsely: it had 23.8 nats, and the first
+peak 33.6. Its rivals explain the same steps, and had 33.7. A rival must now refute the highest source statistic of the peaks whose templates correlate with its own by 0.5.
+The alarm test still uses each peak's own statistic. With that, the odds are 4.5 nats.
+
+| 40 fresh sites a row, from seed 5120000 | 6.5 nats | 4.5 nats |
+|---|---|---|
+| Five counters at +15%: alarms | 5 | 1 |
+| Three counters at +15%: alarms | 16 | 8 |
+| Target sources: within 90 s; mean delay | 40; 25.4 s | 40; 25.5 s |
+| The same, 15 s after the region's start | 39; 33.5 s | 39; 34.1 s |
+| The same, in a first shower's rise | 22 | 22 |
+| Sources that stay for 15 to 35 s: found | 30 | 30 |
 
 An alarm cannot be withdrawn, but the scene goes on fitting. If it replaces the source by faulty counters, the alarm gets `may_be_fault`. That also covers eight doubled counters.
 Without a margin of 14 nats, 2 of 197 true alarms in rising rain got it too: each source stood beside one detector, where a fault's prior decides.

@@ -60,8 +60,8 @@ gradual courses, and the threshold reaches 18 nats at 10,000 s, not 15. Sources 
 ## A front
 
 `hotspot` 2000139 alarmed at a shower's front, by 0.2 nats. Its statistic was 11 nats one second before and after, and 21 in between. The classifier sums only two of the field's 26 components,
-chosen by an approximate rank. With `experiments/all_field_components.patch`, a candidate that is about to alarm sums them all, which takes 1.0 nats from this one, 0.1 on average from 10 dry target sources, and 0.3 from 9 in rising rain.
-The seed then passes. The patch is not merged, because the engine's other tests have not run with it.
+chosen by an approximate rank. A candidate that is about to alarm now sums them all, which takes 1.0 nats from this one, 0.1 on average from 10 dry target sources, and 0.3 from 9 in rising rain.
+The seed then passes.
 Wrong guess: that the filter's wetness lagged the contrast's. Both said dry.
 
 ## Result

@@ -166,3 +166,9 @@ case), `yard` 1000006 (seen: the detector with the largest step had no remembere
 
 In the slowest dry trials the departure no longer binds. The alarm threshold or a faulty detector does. A faint source's statistic was also 0.5 to 1 nat
 below fcaf8eb's on the same counts, in two trials that were compared; the cause was not found.
+
+## One stack is one site
+
+A single stack of 35 m left 2% of a region of 64 detectors covered, where 45% had been. Its own low levels were recorded as two further sites, and three sites make the margin positive
+everywhere. A level that a standing obstruction explains is no longer a site. Beyond 2 spacings, a site now adds at most 0.2 of the margin, so that one alone slows no alarm there:
+the margin had been positive to 115 m. The same region keeps 31 to 34% covered.

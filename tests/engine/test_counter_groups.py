@@ -20,7 +20,6 @@ def test_a_group_that_steps_up_raises_no_alarm_and_is_not_cleared(count, factor)
     assert get_standing_decision(decisions, ONSET_S + 200).verdict is Verdict.UNDECIDED
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="journal/counter-groups.md")
 def test_five_adjacent_counters_that_step_up_by_15_percent_alarm_no_more_often_than_an_oracle():
     """At the time of a source's alarm, an oracle that knows the group passes 9% of them."""
     alarm_count = 0

@@ -20,9 +20,6 @@ def test_one_detector_that_steps_up_in_rising_rain_raises_no_alarm():
     assert list_incidents(site.replay()[1]) == []
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-staggered-strong-sources.md"
-)
 def test_a_weak_one_of_eight_sources_that_arrive_together_is_listed():
     site = SyntheticSite(400, 3570072)
     points = add_staggered_sources(site)

@@ -8,9 +8,6 @@ from tests.engine.misreporting import find_nearest
 from tests.engine.synthetic import START_S, SyntheticSite, find_first_alarm, list_incidents
 
 ONSET_S, OUTAGE_S = START_S + 200, 120
-RESTART_ALARM = pytest.mark.xfail(
-    raises=AssertionError, reason="journal/bug-restarted-counters-alarm.md", strict=True
-)
 
 
 def replay_restart(site, slots):
@@ -24,7 +21,7 @@ def replay_restart(site, slots):
     [
         (3, 40, (0.3, 1), 3430004),
         (6, 40, (0.5, 2), 3430001),
-        pytest.param(6, 40, (0.5, 2), 3430005, marks=RESTART_ALARM),
+        (6, 40, (0.5, 2), 3430005),
         (4, 90, (0.2, 1), 3430000),
         (4, 90, (0.2, 1), 3430001),
     ],

@@ -28,10 +28,10 @@ from gammamesh.engine.parameters import PARAMETERS
 from gammamesh.engine.readings import PAGE_S
 from gammamesh.engine.time_courses import measure_fall
 
-GROUP_NATS = 6.5
+GROUP_NATS = 4.5
 """[tuned] Odds against any one compact group's step, relative to one detector's.
 
-Lower odds delay the sources that lie between three detectors (journal/counter-groups.md).
+Still lower odds delay the sources that lie between three detectors (journal/counter-groups.md).
 """
 RESTART_NATS, MAX_SETTLING_NATS = -1.5, 4.0
 """[tuned] Odds of high counts after a shared outage, relative to one detector's step in it, and the

@@ -112,7 +112,7 @@ class LongTermReviewer:
             for peak in peaks
             if residual.is_dry and peak.shape_nats > peak.source_nats + MAX_LEAD_NATS + MARGIN_NATS
         ]
-        self._end_excesses(residual, known + refuted)
+        self._end_excesses(residual, known, refuted)
         for peak in peaks:
             if not self._is_plausible(peak, residual):
                 continue
@@ -232,8 +232,8 @@ class LongTermReviewer:
         track.offsets_cps, track.compared_s = peak.mixture.shadow_cps, span[0]
         return track
 
-    def _end_excesses(self, residual: Residual, explained: list[Point]) -> None:
-        """End the excesses that dry counts exclude, or that lie at the points `explained`.
+    def _end_excesses(self, residual: Residual, known: list[Point], refuted: list[Point]) -> None:
+        """End the excesses that dry counts exclude, or at `known` sources or `refuted` peaks.
 
         An accepted one stays, so that a revocation lists it again at once.
         """
@@ -242,7 +242,9 @@ class LongTermReviewer:
             template = item.strength_cps * self._geometry.compute_responses(np.array([point]))[0]
             score, information = _project_template(self._marginalize(residual, template), template)
             is_excluded = residual.is_dry and score - information / 2 < -LOWER_NATS
-            if is_excluded or any(self._is_near(point, other) for other in explained):
+            is_excluded = is_excluded or any(self._is_near(point, other) for other in refuted)
+            is_known = any(self._is_near(point, other) for other in known)
+            if is_known or (is_excluded and not item.is_shaded):
                 self._state.site_memory.long_term_excesses.remove(item)
 
     # Standing sources

@@ -83,7 +83,8 @@ class SecondReview:
         self.incidents = incidents = Incidents(layout, geometry, own, tracker, registry)
         self.scene = scene = Reconciler(tables, history, tracker, registry, quarantines)
         alarm_test = AlarmTest(geometry, thresholds, history, screen, classifier)
-        rivals = RivalChanges(geometry, own, history, quarantines, alarm_test)
+        long_term = LongTermBaseline(geometry, own, history)
+        rivals = RivalChanges(geometry, own, history, quarantines, alarm_test, long_term)
         self._provisional = ProvisionalChanges(geometry, history, quarantines)
         self.reviewer = Reviewer(
             geometry,
@@ -101,7 +102,6 @@ class SecondReview:
             motion,
             scene,
         )
-        long_term = LongTermBaseline(geometry, own, history)
         pulses = PulseReviewer(tables, own, long_term, classifier, tracker, quarantines)
         self._long_term_reviewer = LongTermReviewer(
             tables, own, long_term, meter, tracker, incidents, pulses

@@ -18,7 +18,8 @@ class LongTermExcess(Struct, array_like=True):
     """The counts since `since_s` exceeded their long-term baseline like a source of this size.
 
     The `cause` of a series of pulses is `detector` while faulty counters are likelier. It
-    `has_alarmed` once it has had its incident.
+    `has_alarmed` once it has had its incident. If it `is_shaded`, an obstruction may cancel it,
+    so the baseline cannot exclude it.
     """
 
     point: Point
@@ -26,6 +27,7 @@ class LongTermExcess(Struct, array_like=True):
     since_s: int
     cause: Cause = Cause.POSSIBLE_SOURCE
     has_alarmed: bool = False
+    is_shaded: bool = False
 
 
 class SiteMemory(Struct, kw_only=True, omit_defaults=True):

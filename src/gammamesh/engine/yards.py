@@ -5,7 +5,7 @@ those odds. They are MARGIN_NATS in a yard and OPEN_GROUND_NATS where nothing su
 Obstructions cluster, so each site at which one was seen is independent evidence of a yard. At a
 distance d, it adds this share of the difference between those margins, up to a total of 1:
 
-    min(REACH_SPACINGS / d, 1)^4 + 1 / YARD_SITE_COUNT
+    (1 if d <= REACH_SPACINGS else min((REACH_SPACINGS / d)^4, MAX_FAR_SHARE)) + 1 / YARD_SITE_COUNT
 
 An unseen obstruction has stood since the counts began. Once they have lasted for several times as
 long as obstructions stay at a site, each detector has shown its open-ground level, and the site is
@@ -54,6 +54,9 @@ REACH_SPACINGS = 2.0
 YARD_SITE_COUNT = 6
 """[tuned] This many sites show a yard anywhere in a region, whose other stacks may be too faint."""
 
+MAX_FAR_SHARE = 0.2
+"""[spec] Beyond its reach, one site alone leaves the margin below 0, and so slows no alarm."""
+
 MAX_DOUBTFUL_FAULT_COUNT = 2
 """[spec] Faults can share a cause, so by themselves they never take the margin above 0."""
 
@@ -72,7 +75,8 @@ class Yards:
         if sites := [(s.x_m, s.y_m) for s in memory.obstruction_sites if s.until_s >= time_s]:
             squares_m2 = geometry.compute_squared_distances_m2(np.array(sites))
             reach_m2 = (REACH_SPACINGS * geometry.spacing_m) ** 2
-            shares += ((reach_m2 / np.maximum(squares_m2, reach_m2)) ** 2).sum(axis=0)
+            nearness = (reach_m2 / np.maximum(squares_m2, reach_m2)) ** 2
+            shares += np.where(nearness < 1, nearness.clip(max=MAX_FAR_SHARE), 1).sum(axis=0)
         shares += (len(sites) + self._count_doubtful_faults()) / YARD_SITE_COUNT
         margins: Floats = np.interp(shares, (0, 1), (OPEN_GROUND_NATS, MARGIN_NATS))
         return margins
@@ -106,6 +110,7 @@ class Yards:
         """Record the detectors that read well below their open-ground level, in dry weather.
 
         An obstruction that arrives slowly, or among others, may never be accepted as one.
+        An accepted one is a single site, however many detectors it shades.
         A deficit against a provisional REFERENCE may be that estimate's error.
         """
         newest, weather = fit.states[-1], fit.weathers[-1]
@@ -118,6 +123,11 @@ class Yards:
         deficits = np.median(ratios) - ratios
         sd = max(MAD_TO_SD * float(np.median(np.abs(deficits))), PARAMETERS.open_level_sd)
         is_obstructed = (deficits > DEFICIT_SIGMAS * sd) & ~fit.is_provisional[slots]
+        for change in self._state.changes.values():
+            if change.kind is ChangeKind.OBSTRUCTION and change.end is None:
+                shadow_cps = np.sqrt(change.variance) - change.excess
+                depths = shadow_cps[slots] / newest[smoother.REFERENCE, slots]
+                is_obstructed &= deficits - depths > DEFICIT_SIGMAS * sd
         for slot in slots[is_obstructed].tolist():
             self._record_site(self._geometry.get_point(slot), self._get_end_s(0))
 

@@ -9,6 +9,7 @@ from gammamesh.engine.changes import Change, ChangeKind
 from gammamesh.engine.state import Quarantine, build_empty_state
 from gammamesh.engine.yards import MARGIN_NATS, OPEN_GROUND_NATS, Yards
 from gammamesh.model.status import DetectorFault
+from tests.engine.builders.gradual_mixtures import compute_gaussian
 from tests.engine.builders.yards import DAY_S, HOUR_S, declare_yard
 from tests.engine.synthetic import CONFIG, START_S, SyntheticSite, build_layout
 
@@ -21,6 +22,12 @@ def test_a_stack_that_grows_too_slowly_to_be_accepted_is_seen_by_its_level():
     is_yard = Yards(Geometry(site.layout, CONFIG), monitor._state).find_slots()
     assert is_yard[44]
     assert not is_yard[np.hypot(*(site.points - site.points[44]).T) > 120].any()
+
+
+def test_one_wide_stack_is_one_site():
+    site = SyntheticSite(1700)
+    site.rates[1500:] *= 1 - 0.25 * compute_gaussian(site, (195, 195), 35)
+    assert len(site.replay()[0]._state.site_memory.obstruction_sites) == 1
 
 
 class YardClock:
@@ -64,13 +71,12 @@ def test_the_margin_ends_once_the_counts_have_outlasted_the_stacks(first_s, end_
     distances_m = clock.geometry.compute_distances_m(clock.geometry.get_point(44))
     is_yard = clock.find_slots(known_s - 60)
     assert (clock.yards.compute_margins()[distances_m < 75] == MARGIN_NATS).all()
-    assert is_yard[distances_m < 115].all()
-    assert not is_yard[distances_m > 120].any()
+    assert is_yard[distances_m < 75].all()
+    assert not is_yard[distances_m > 80].any()
     assert not clock.find_slots(known_s + 60).any()
     assert clock.state.site_memory.obstruction_sites == []
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="journal/bug-loosened-tests.md")
 def test_one_stack_slows_no_alarm_beyond_80_m():
     clock = YardClock(build_layout())
     clock.observe_stack(44, HOUR_S, 2 * HOUR_S)

@@ -58,7 +58,6 @@ def test_a_source_that_arrives_seconds_after_another_has_left_gets_its_own_incid
     assert result.findings.violations == []
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="the rise of a first shower passes for a source")
 def test_a_first_shower_before_a_hotspot_raises_no_alarm():
     result, _ = run_seed("hotspot", "composed", SiteLayout("harbor"), 2_000_139)
     assert result.findings.tallies["ghost incident"][0] == 0
