@@ -53,8 +53,8 @@ from gammamesh.model.status import DetectorFault
 MAX_TEST_COUNT = 2
 """[spec] Bounds the time that one comparison spends on drops."""
 
-ATTENUATION_RATIOS = np.linspace(0, 3, 7)
-"""[physics] Of the configured attenuation. A strong source's fringe depends on its isotope."""
+ATTENUATION_COUNT = 7
+"""[physics] Multiples of half the configured attenuation, from 0. It depends on the isotope."""
 
 EXPLAINED_SHARE = 0.5
 """A removal replaces an obstruction or a `low` fault if it explains this share of that drop."""
@@ -219,17 +219,26 @@ class RemovalReviewer:
         They are fitted jointly, because a strong source leaves no detector unchanged.
         """
         geometry, points = self._geometry, list_peak_points(self._geometry, slot)
-        attenuations_per_m = geometry.attenuation_per_m * ATTENUATION_RATIOS
-        responses = np.vstack(
-            [geometry.compute_responses(points, None, item) for item in attenuations_per_m]
-        )
         rates_cps, steps = drops.backgrounds_cps, drops.steps
         weights = drops.build_contrast(self._tables.field, steps).weights
         shares = weights * rates_cps / (weights @ rates_cps**2)
-        centered = responses - np.outer(responses @ shares, rates_cps)
-        scores, informations = centered @ (weights * steps), centered**2 @ weights
-        best = int((scores / np.sqrt(informations)).argmax())
-        template = responses[best] * max(scores[best] / informations[best], 0)
+        vectors = np.column_stack([weights * (steps - rates_cps * (shares @ steps)), shares])
+        responses, template, best_sigmas = (
+            geometry.compute_responses(points, None, 0.0),
+            0 * steps,
+            0,
+        )
+        decays = (
+            geometry.compute_responses(points, None, geometry.attenuation_per_m / 2) / responses
+        )
+        for _ in range(ATTENUATION_COUNT):
+            scores, commons = (responses @ vectors).T
+            informations = responses**2 @ weights - commons**2 * (weights @ rates_cps**2)
+            best = int((sigmas := scores / np.sqrt(informations.clip(1e-30))).argmax())
+            if sigmas[best] > best_sigmas:
+                template = responses[best] * (scores[best] / informations[best])
+                best_sigmas = sigmas[best]
+            responses *= decays
         return float(shares @ (template - steps)), template
 
     # The state

@@ -8,15 +8,18 @@ from collections.abc import Collection
 
 import numpy as np
 
-from gammamesh.engine.arrays import Counts, Floats, Indexes
+from gammamesh.engine.arrays import Counts, Floats, Indexes, compile_kernel
 from gammamesh.engine.changes import MASK_RATIO, Change
 from gammamesh.engine.readings import RETENTION_S
 from gammamesh.engine.smoother import REFERENCE
 from gammamesh.engine.state import EngineState
 from gammamesh.model.reading import NO_READING
 
-MEAN, NOISE, SQUARE = range(3)
-"""The rows of a passage: the counts that it adds, the variance of their error, and their square."""
+MEAN, NOISE, SQUARE, MASK = range(4)
+"""The rows of a passage: the counts that it adds, the variance of their error, and their square.
+Sums over passages also have the variance of the rates in the bins that divide one."""
+
+_NO_SECONDS = np.zeros((0, 0, 0))
 
 
 class Passages:
@@ -65,23 +68,38 @@ class Passages:
         known, so a share q of missing ones adds q / (1 - q) times the variance of the excess.
         Without its seconds, a passage may have any part of its excess in a bin that divides it.
         """
-        sums, masks = np.zeros((SQUARE + 1, *exposures_s.shape)), np.zeros(exposures_s.shape)
+        sums = np.zeros((MASK + 1, *exposures_s.shape))
         for change, passage in self._list_changes(edges_s):
-            if change in excluded:
-                continue
-            first_s, end_s = change.start
-            rows = edges_s.clip(first_s, end_s) - first_s
-            bins = np.flatnonzero(np.diff(rows))
-            if (seconds := self._seconds.get(change)) is not None and (
-                len(bins) > 1 or rows[-1] - rows[0] < end_s - first_s
-            ):
-                sums[:, bins] += seconds[:, rows[bins + 1]] - seconds[:, rows[bins]]
-                continue
-            shares = np.diff(rows)[bins, None] / (end_s - first_s)
-            sums[:SQUARE, bins] += shares * passage[:, None]
-            sums[SQUARE, bins] += shares * passage[MEAN] * change.excess
-            masks[bins] += MASK_RATIO * change.excess**2 * (shares < 1)
+            if change not in excluded:
+                seconds = self._seconds.get(change, _NO_SECONDS)
+                _add_passage(sums, edges_s, *change.start, passage, change.excess, seconds)
         widths_s, exposures_s = np.diff(edges_s)[:, None], exposures_s.clip(1)
         means_cps = sums[MEAN] / widths_s
         spreads = (sums[SQUARE] / widths_s - means_cps**2).clip(0) * (widths_s / exposures_s - 1)
-        return means_cps, sums[NOISE] / (widths_s * exposures_s) + spreads + masks
+        return means_cps, sums[NOISE] / (widths_s * exposures_s) + spreads + sums[MASK]
+
+
+@compile_kernel
+def _add_passage(
+    sums: Floats,
+    edges_s: Indexes,
+    first_s: int,
+    end_s: int,
+    passage: Floats,
+    excess_cps: Floats,
+    seconds: Floats,
+) -> None:
+    """Add `passage` to `sums` [rows, bins, slots], from any running sums `seconds`."""
+    for index in range(len(edges_s) - 1):
+        low, high = max(edges_s[index], first_s) - first_s, min(edges_s[index + 1], end_s) - first_s
+        share = (high - low) / (end_s - first_s)
+        if 0 < share < 1 and len(seconds):
+            for row in range(SQUARE + 1):
+                for slot in range(len(excess_cps)):
+                    sums[row, index, slot] += seconds[row, high, slot] - seconds[row, low, slot]
+        elif share > 0:
+            for slot in range(len(excess_cps)):
+                sums[MEAN, index, slot] += share * passage[MEAN, slot]
+                sums[NOISE, index, slot] += share * passage[NOISE, slot]
+                sums[SQUARE, index, slot] += share * passage[MEAN, slot] * excess_cps[slot]
+                sums[MASK, index, slot] += MASK_RATIO * excess_cps[slot] ** 2 * (share < 1)

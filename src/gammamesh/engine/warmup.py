@@ -4,8 +4,14 @@ import numpy as np
 
 from gammamesh.engine.monitor import RegionMonitor, calibrate_region
 from gammamesh.engine.pairs import _integrate_pairs
+from gammamesh.engine.passages import _add_passage
 from gammamesh.engine.pulse_search import _decode_pulses, _score_blocks
 from gammamesh.engine.scene.mixtures import _find_best_pair
+from gammamesh.engine.scene.path import MOVING_SPREADS, build_standing_path
+from gammamesh.engine.scene.path_fit import PathFit, PathScene
+from gammamesh.engine.scene.path_window import PathWindow
+from gammamesh.engine.scene.priors import Kind
+from gammamesh.engine.second_review import SecondReview
 from gammamesh.model.config.detection import DetectionConfig
 from gammamesh.model.site import DetectorSpec, RegionLayout
 
@@ -29,3 +35,15 @@ def compile_kernels() -> None:
     _find_best_pair(np.ones(1), np.eye(1), np.ones((1, 0)), np.ones(1))  # only a revision does
     _score_blocks(np.zeros((1, 1)))  # only the long-term comparison reaches these
     _decode_pulses(np.zeros(1))
+    _compile_path_kernels(monitor.review)
+
+
+def _compile_path_kernels(review: SecondReview) -> None:
+    """Only a moving source reaches these."""
+    geometry, history, end_s = review.geometry, review.history, review.time_s + 1
+    fit, edges_s = history.fit(end_s, is_fine=True), np.array([end_s - 4, end_s])
+    window = PathWindow(geometry, history, fit, edges_s, (), MOVING_SPREADS.flicker)
+    path = build_standing_path((30.0, 30.0), 1.0, end_s - 4, geometry.slot_count)
+    PathFit(PathScene(window, review.tables.priors[Kind.SOURCE], [path]))
+    path.locate(edges_s)
+    _add_passage(np.ones((4, 1, 1)), edges_s, 0, 1, np.ones((2, 1)), np.ones(1), np.ones((0, 0, 0)))

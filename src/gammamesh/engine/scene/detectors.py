@@ -1,6 +1,7 @@
 """What the scene knows of each detector: its position, its size and its background."""
 
 import math
+from functools import cached_property
 from typing import NamedTuple
 
 import numpy as np
@@ -39,12 +40,13 @@ class Detectors:
 
     `levels_cps` is the part of each dry rate that an obstruction can hide. `rain_modes`
     [modes, slots] are orthogonal polynomials of unit variance, times the responses.
+    `coordinates` is the transpose of `Geometry.positions`.
     """
 
     def __init__(self, geometry: Geometry, background: Background) -> None:
         self.geometry, self.background = geometry, background
         self.spacing_m = geometry.spacing_m
-        self.points_m, self.heights_m = geometry.positions[:, :2], geometry.positions[:, 2]
+        self.points_m, self.coordinates = geometry.positions[:, :2], geometry.positions.T.copy()
         self.is_used = background.dry_cps > 0
         nominal_cps = (background.dry_cps / geometry.efficiency)[self.is_used]
         self.typical_cps = float(np.median(nominal_cps)) * geometry.efficiency
@@ -54,7 +56,10 @@ class Detectors:
         used_m = self.points_m[self.is_used]
         self.bounds_m = used_m.min(axis=0).tolist(), used_m.max(axis=0).tolist()
         self.area_m2 = float(np.ptp(used_m, axis=0).clip(self.spacing_m).prod())
-        self.rain_modes = self._build_polynomials() * self.responses_cps
+
+    @cached_property
+    def rain_modes(self) -> Floats:
+        return self._build_polynomials() * self.responses_cps
 
     def compute_flux(self, ranges_m: Floats) -> Floats:
         """Return the cps [..., slots] that a source of strength 1 adds at the slant `ranges_m`.

@@ -16,7 +16,7 @@ import numpy as np
 from msgspec import Struct
 from msgspec.structs import replace
 
-from gammamesh.engine.arrays import NEVER_S, Floats, Indexes, Point
+from gammamesh.engine.arrays import NEVER_S, Floats, Indexes, Point, compile_kernel
 from gammamesh.engine.course import Course
 from gammamesh.engine.scene.detectors import Detectors
 from gammamesh.engine.scene.priors import Prior
@@ -85,11 +85,71 @@ class PathPrior(NamedTuple):
     precision: Floats
 
 
+@compile_kernel
 def build_basis(offsets: Floats, knot_count: int) -> Floats:
     """Return the weights [offsets, knots] of a linear spline at `offsets`, in units of knots."""
-    distances = np.abs(offsets.clip(0, knot_count - 1)[:, None] - np.arange(knot_count))
-    basis: Floats = np.maximum(1 - distances, 0)
+    basis = np.zeros((len(offsets), knot_count))
+    for row in range(len(offsets)):
+        offset = min(max(offsets[row], 0.0), knot_count - 1.0)
+        knot = int(offset)
+        basis[row, min(knot + 1, knot_count - 1)] = offset - knot
+        basis[row, knot] = 1 - (offset - knot)
     return basis
+
+
+@compile_kernel
+def _locate_points(offsets: Floats, points_m: Floats) -> Floats:
+    """Return the linear spline `points_m` at `offsets`, extrapolated beyond its knots."""
+    located_m, last = np.empty((len(offsets), 2)), len(points_m) - 1
+    for row in range(len(offsets)):
+        knot = max(min(math.floor(offsets[row]), last - 1), 0)
+        for axis in range(2):
+            travel_m = points_m[min(knot + 1, last), axis] - points_m[knot, axis]
+            located_m[row, axis] = points_m[knot, axis] + (offsets[row] - knot) * travel_m
+    return located_m
+
+
+@compile_kernel
+def _evaluate_path(
+    coordinates: Floats,
+    reference_m: float,
+    attenuation_per_m: float,
+    points_m: Floats,
+    beams: Floats,
+    scatter: Floats,
+    radial: float,
+) -> tuple[Floats, Floats, Floats]:
+    """Return g and a [times, slots] of the rate g exp(a) at a strength of 1, and its slopes.
+
+    `coordinates` is `Detectors.coordinates`, `points_m` [times, 2] and `beams` [times, 4].
+    `scatter` [SCATTER_TERMS, slots] is in the units of log(cps).
+    """
+    shape = len(points_m), coordinates.shape[1]
+    factors, exponents, slopes = np.empty(shape), np.empty(shape), np.ones((TERM_COUNT, *shape))
+    for row in range(len(points_m)):
+        (x_m, y_m), (beam_x, beam_y, lobe_x, lobe_y) = points_m[row], beams[row]
+        for slot in range(shape[1]):
+            east_m, north_m = coordinates[0, slot] - x_m, coordinates[1, slot] - y_m
+            range_m = math.sqrt(east_m**2 + north_m**2 + coordinates[2, slot] ** 2)
+            inverse, depth = 1 / range_m, (range_m - reference_m) * attenuation_per_m
+            cos, sin = east_m * inverse, north_m * inverse
+            cos2, sin2 = cos * cos - sin * sin, 2 * cos * sin
+            own_x, own_y = beam_x + scatter[1, slot], beam_y + scatter[2, slot]
+            first, second = own_x * cos + own_y * sin, lobe_x * cos2 + lobe_y * sin2
+            outward = (2 + first + 2 * second) * inverse + (1 - radial) * attenuation_per_m
+            slopes[X, row, slot] = (
+                outward * cos - (own_x + 2 * (lobe_x * cos + lobe_y * sin)) * inverse
+            )
+            slopes[Y, row, slot] = (
+                outward * sin - (own_y + 2 * (lobe_y * cos - lobe_x * sin)) * inverse
+            )
+            slopes[RADIAL, row, slot] = depth
+            slopes[BEAMS, row, slot], slopes[BEAMS + 1, row, slot] = cos, sin
+            slopes[BEAMS + 2, row, slot], slopes[BEAMS + 3, row, slot] = cos2, sin2
+            exponent = scatter[0, slot] + radial * depth + first + second
+            exponents[row, slot] = min(max(exponent, MIN_EXPONENT), MAX_EXPONENT) - depth
+            factors[row, slot] = coordinates[3, slot] * (reference_m * inverse) ** 2
+    return factors, exponents, slopes
 
 
 def join_blocks(blocks: list[Floats]) -> Floats:
@@ -144,12 +204,7 @@ class Path(Struct, eq=False, kw_only=True):
     def locate(self, times_s: Floats | Indexes) -> Floats:
         """Return the positions [times, 2]. Beyond its knots a path keeps its velocity."""
         offsets = (times_s - self.origin_s) / KNOT_S
-        points_m: Floats = build_basis(offsets, len(self.points_m)) @ self.points_m
-        if len(self.points_m) > 1:
-            first_m, last_m = np.diff(self.points_m, axis=0)[[0, -1]]
-            points_m += np.outer(offsets.clip(max=0), first_m)
-            points_m += np.outer((offsets - len(self.points_m) + 1).clip(0), last_m)
-        return points_m
+        return _locate_points(offsets, np.ascontiguousarray(self.points_m, float))
 
     def get_point(self, time_s: float) -> Point:
         x_m, y_m = self.locate(np.array([time_s]))[0].tolist()
@@ -222,28 +277,19 @@ class Path(Struct, eq=False, kw_only=True):
         """
         geometry, times_s = detectors.geometry, times_s if self.anchor else times_s[:1]
         bases = self.build_bases(times_s)
-        x_m, y_m = (bases[X] @ self.points_m).T[..., None]
-        beams: list[Floats] = list((self.beams @ bases[BEAMS].T)[..., None])
-        scatter = self.scatter * self.scatter_sds[:, None]
-        for index, row in enumerate(scatter[1:]):
-            beams[index] = beams[index] + row
-        east_m, north_m = detectors.points_m[:, 0] - x_m, detectors.points_m[:, 1] - y_m
-        ranges_m = np.sqrt(east_m * east_m + north_m * north_m + detectors.heights_m**2)
-        inverses = 1 / ranges_m
-        slopes = np.empty((TERM_COUNT, *ranges_m.shape))
-        slopes[STRENGTH] = 1
-        slopes[RADIAL] = (ranges_m - geometry.reference_m) * geometry.attenuation_per_m
-        cos, sin, cos2, sin2 = slopes[BEAMS:]
-        cos[:], sin[:] = east_m * inverses, north_m * inverses
-        cos2[:], sin2[:] = cos * cos - sin * sin, 2 * cos * sin
-        first, second = beams[0] * cos + beams[1] * sin, beams[2] * cos2 + beams[3] * sin2
-        outward = (2 + first + 2 * second) * inverses
-        outward += (1 - self.radial) * geometry.attenuation_per_m
-        slopes[X] = outward * cos - (beams[0] + 2 * (beams[2] * cos + beams[3] * sin)) * inverses
-        slopes[Y] = outward * sin - (beams[1] + 2 * (beams[3] * cos - beams[2] * sin)) * inverses
-        exponents = scatter[0] + self.radial * slopes[RADIAL] + first + second
-        factors = np.exp(exponents.clip(MIN_EXPONENT, MAX_EXPONENT))
-        return self.strength_cps * detectors.compute_flux(ranges_m) * factors, slopes
+        scatter = np.zeros((len(SCATTER_TERMS), geometry.slot_count))
+        scatter[: len(self.scatter)] = self.scatter * self.scatter_sds[:, None]
+        rates_cps, exponents, slopes = _evaluate_path(
+            detectors.coordinates,
+            geometry.reference_m,
+            geometry.attenuation_per_m,
+            bases[X] @ self.points_m,
+            bases[BEAMS] @ self.beams.T,
+            scatter,
+            float(self.radial),
+        )
+        rates_cps *= self.strength_cps * np.exp(exponents, out=exponents)
+        return rates_cps, slopes
 
     def compute_prior(self, detectors: Detectors, prior: Prior) -> PathPrior:
         """Return the prior of the parameters and the scatter, given that of a source's strength."""

@@ -36,7 +36,9 @@ def predict_passage(
     speeds_m_s = np.hypot(*(path.locate(times_s + 1) - points_m).T)
     sds_m = np.hypot(np.interp(times_s, path.knot_times_s, path.sds_m), speeds_m_s / np.sqrt(12))
     sds_m += (MANEUVER_SHARE * speeds_m_s + MANEUVER_M_S) * ages_s
-    squares_m2 = detectors.geometry.compute_squared_distances_m2(points_m) + detectors.heights_m**2
+    squares_m2 = (
+        detectors.geometry.compute_squared_distances_m2(points_m) + detectors.coordinates[2] ** 2
+    )
     errors = np.expm1((2 * sds_m[:, None] / np.sqrt(squares_m2)).clip(max=MAX_LOG_ERROR))
     scatter, bearing, *_, flicker = path.spreads
     is_doubtful = (times_s > supported_s) | (times_s < path.first_s + 1)

@@ -25,6 +25,7 @@ from gammamesh.engine.scene.path import (
     Y,
     join_blocks,
 )
+from gammamesh.engine.scene.path_kernels import sum_bins, whiten_terms
 from gammamesh.engine.scene.path_window import HUBER_SIGMAS, PathWindow, compute_costs
 from gammamesh.engine.scene.priors import ABSENT, Prior
 
@@ -96,49 +97,33 @@ class PathFit:
         self.scene, window, paths = scene, scene.window, scene.paths
         self._roots = roots = np.sqrt(HUBER_SIGMAS / np.abs(scene.residuals).clip(HUBER_SIGMAS))
         self._weights, self._residuals = scene.weights * roots, scene.residuals * roots
-        rows = np.concatenate(
-            [
-                self._weights * cps * slopes
-                for cps, (_, slopes) in zip(scene.rates_cps, scene.signatures, strict=True)
-            ]
-        )
-        own_rows = list(self._weights * window.loadings)
-        for index, path in enumerate(paths):
-            pairs = zip(path.scatter_sds, SCATTER_TERMS, strict=False)
-            own_rows += [sd * rows[TERM_COUNT * index + term] for sd, term in pairs]
-        own = np.ascontiguousarray(np.transpose(own_rows, (2, 0, 1)))  # [slots, own terms, bins]
-        gram = own @ own.mT
-        diagonals = np.einsum("ntt->nt", gram)
-        diagonals += 1 + 1e-12 * diagonals
-        self._factors = np.linalg.inv(np.linalg.cholesky(gram))
-        self._whitened = self._factors @ own
+        rows = np.empty((TERM_COUNT * len(paths), *roots.shape))
+        own = [self._weights * window.loadings]
+        for index, (path, (_, slopes)) in enumerate(zip(paths, scene.signatures, strict=True)):
+            out = rows[TERM_COUNT * index :][:TERM_COUNT]
+            np.multiply(self._weights * scene.rates_cps[index], slopes, out=out)
+            pairs = zip(path.scatter_sds.tolist(), SCATTER_TERMS, strict=False)
+            own += [sd * out[term, None] for sd, term in pairs]
+        self._whitened = np.concatenate(own)  # [own terms, bins, slots]
+        self._factors = whiten_terms(self._whitened)
         self._own_scores = self._score_own_terms(scene)
 
         bases = [basis for path in paths for basis in path.build_bases(window.times_s)]
         terms = np.arange(len(bases)).repeat([basis.shape[1] for basis in bases])
-        basis, by_bin = np.hstack(bases), rows.swapaxes(0, 1)
-        products = by_bin @ by_bin.mT
-        hessian = np.vstack(
-            [item.T @ (basis * products[:, term, terms]) for term, item in enumerate(bases)]
-        )
-        self._cross = np.hstack(
-            [
-                (self._whitened * row.T[:, None]).reshape(-1, len(basis)) @ item
-                for row, item in zip(rows, bases, strict=True)
-            ]
-        )
-        hessian[np.diag_indices(len(hessian))] *= 1 + 1e-9
+        basis = np.concatenate(bases, axis=1)
+        hessian, cross, score = sum_bins(rows, basis, terms, self._whitened, self._residuals)
+        self._cross = cross.reshape(len(terms), -1)
+        hessian.ravel()[:: len(hessian) + 1] *= 1 + 1e-9
         hessian += join_blocks([item.precision for item in scene.priors])
-        score = (basis * (by_bin @ self._residuals[..., None])[:, terms, 0]).sum(axis=0)
         score -= np.concatenate([item.gradient for item in scene.priors])
-        score -= self._own_scores.ravel() @ self._cross
-        self._factor, status = lapack.dpotrf(hessian - self._cross.T @ self._cross, lower=True)
+        score -= self._cross @ self._own_scores.ravel()
+        self._factor, status = lapack.dpotrf(hessian - self._cross @ self._cross.T, lower=True)
         self.nats = sum(item.log_normalizer for item in scene.priors) - scene.cost
         if status:
             self._factor, score, self.nats = np.eye(len(hessian)), 0 * score, ABSENT
         self._step = lapack.dpotrs(self._factor, score, lower=True)[0]
         self.pending_nats = float(self._step @ score + (self._own_scores**2).sum()) / 2
-        self.nats += float(np.log(np.einsum("ntt->nt", self._factors)).sum())
+        self.nats += float(np.log(self._factors.diagonal()).sum())
         self.nats += min(self.pending_nats, CONVERGED_NATS) - np.log(self._factor.diagonal()).sum()
 
     def _split_parameters(self, values: Floats) -> list[Floats]:
@@ -150,14 +135,15 @@ class PathFit:
         return np.split(values, np.cumsum(counts))
 
     def _score_own_terms(self, scene: PathScene) -> Floats:
-        """Return the whitened gradient [slots, own terms, 1] of the log posterior of `scene`."""
-        values = np.vstack([scene.levels, *(path.scatter for path in scene.paths)]).T[..., None]
-        residuals = scene.residuals * self._roots
-        scores: Floats = self._whitened @ residuals.T[..., None] - self._factors @ values
+        """Return the whitened gradient [own terms, slots] of the log posterior of `scene`."""
+        values = np.concatenate([scene.levels, *(path.scatter for path in scene.paths)])
+        scores: Floats = np.einsum("tbn,bn->tn", self._whitened, scene.residuals * self._roots)
+        scores -= np.einsum("tun,un->tn", self._factors, values)
         return scores
 
     def _apply_step(self, scene: PathScene, step: Floats, own_scores: Floats) -> PathScene:
-        level_steps, *own_steps = self._split_own_terms((self._factors.mT @ own_scores)[..., 0].T)
+        steps = np.einsum("tun,tn->un", self._factors, own_scores)
+        level_steps, *own_steps = self._split_own_terms(steps)
         paths = list(map(Path.apply_step, scene.paths, self._split_parameters(step), own_steps))
         return PathScene(scene.window, scene.prior, paths, scene.levels + level_steps)
 
@@ -168,7 +154,7 @@ class PathFit:
         the own terms take a second step if the first gains too little (a second-order correction).
         """
         scene = self.scene
-        scores = self._own_scores - (self._cross @ self._step).reshape(self._own_scores.shape)
+        scores = self._own_scores - (self._step @ self._cross).reshape(self._own_scores.shape)
         for damping in DAMPINGS:
             trial = self._apply_step(scene, damping * self._step, damping * scores)
             if scene.cost - trial.cost < damping * self.pending_nats / 2:
@@ -183,10 +169,11 @@ class PathFit:
 
         The own terms are marginalized, and the paths are fixed.
         """
-        projections = _sum_suffixes((self._whitened * self._weights.T[:, None]).transpose(2, 0, 1))
+        projections = _sum_suffixes((self._whitened * self._weights).swapaxes(0, 1))
         scores = _sum_suffixes(self._weights * self._residuals)
-        scores -= (projections * self._own_scores[..., 0]).sum(axis=2)
-        return scores, (_sum_suffixes(self._weights**2) - (projections**2).sum(axis=2)).clip(0)
+        scores -= np.einsum("btn,tn->bn", projections, self._own_scores)
+        removed = np.einsum("btn,btn->bn", projections, projections)
+        return scores, np.maximum(_sum_suffixes(self._weights**2) - removed, 0)
 
     def summarize_paths(self) -> list[Path]:
         """Return the moving sources, with the errors of their knots and with updated spreads.
@@ -197,7 +184,7 @@ class PathFit:
         """
         scene, paths = self.scene, []
         whitener = lapack.dtrtri(self._factor, lower=True)[0]
-        shares = self._split_own_terms(1 - (self._factors**2).sum(axis=1).T)[1:]
+        shares = self._split_own_terms(1 - (self._factors**2).sum(axis=0))[1:]
         squares = scene.residuals.clip(-HUBER_SIGMAS, HUBER_SIGMAS) ** 2
         for index, rows in enumerate(self._split_parameters(whitener.T)):
             path, covariance = scene.paths[index], rows @ rows.T

@@ -123,13 +123,14 @@ class Window:
             absorb_steps(self.information, self.scores, steps, 0 * variances, variances)
         common_variances = COMMON_DRIFT_RATIO * drift_variances + wet_variances
         common_variances[0] += COMMON_LEVEL_VARIANCE
+        rain_modes = detectors.rain_modes if rise.any() else detectors.responses_cps[None]
         rows, modes, field_variances = zip(
-            *self._list_field_terms(common_variances, wet_variances), strict=True
+            *self._list_field_terms(common_variances, wet_variances, len(rain_modes)), strict=True
         )
         self.rows, self.variances = np.array(rows), np.array(field_variances)
         self.field_nats = -float(np.log(self.variances).sum()) / 2
         self.profiles = np.vstack([np.eye(axis.bin_count), steps])
-        self.columns = detectors.rain_modes[list(modes)]
+        self.columns = rain_modes[list(modes)]
         count = rows.index(axis.bin_count) if axis.bin_count in rows else len(rows)
         self.gram = compute_gram(
             self.information, self.profiles, self.rows[:count], self.columns[:count], 0
@@ -160,10 +161,10 @@ class Window:
         return weights
 
     def _list_field_terms(
-        self, common_variances: Floats, wet_variances: Floats
+        self, common_variances: Floats, wet_variances: Floats, mode_count: int
     ) -> list[tuple[int, int, float]]:
         """Return the profile's row, the mode and the variance of each parameter of the field."""
-        mode_count, shower_row = len(self.detectors.rain_modes), self.axis.bin_count
+        shower_row = self.axis.bin_count
         terms = [(index, 0, variance) for index, variance in enumerate(common_variances.tolist())]
         terms += [
             (index, mode, wet_variances.item(index) * sd**2)
@@ -172,7 +173,7 @@ class Window:
         ]
         terms += [
             (shower_row, mode, FIELD_SHAPE_SDS[mode > len(FIELD_STEP_SDS)] ** 2)
-            for mode in range(1, mode_count if self.rise.any() else 0)
+            for mode in range(1, mode_count)
         ]
         return terms
 
