@@ -42,6 +42,7 @@ def format_n42(*classes):
     )
     return f"""<?xml version="1.0"?>
     <RadInstrumentData xmlns="http://physics.nist.gov/N42/2011/N42">
+    <RadInstrumentDataCreatorName>A handheld</RadInstrumentDataCreatorName>
     <RadDetectorInformation id="d"><RadDetectorCategoryCode>Gamma</RadDetectorCategoryCode>
     </RadDetectorInformation>
     <EnergyCalibration id="c"><CoefficientValues>2.5 11.5 0</CoefficientValues></EnergyCalibration>
@@ -111,7 +112,9 @@ def test_channels_without_energies_need_a_calibration():
     [
         ("", "is empty"),
         ("Dear colleague", "found no spectrum"),
-        (format_n42("Foreground")[:900], "is incomplete"),
+        (format_n42("Foreground")[:-300], "is incomplete: <RadInstrumentData>"),
+        (SPE[:800], r"is incomplete: \$DATA has 1\d\d of the channels 0 to 255"),
+        ("energy,counts\n" + "1,2\n" * 200_000, "has 200,001 lines"),
         ('{"data": 3}', "not a spectrum in NPES JSON"),
         (format_table().replace("14.0,37", "14.0,many"), "line 3: counts 'many'"),
         (format_table().replace("14.0,37", "14.0,-37"), "channel 1 of the foreground has -37"),
@@ -121,7 +124,7 @@ def test_channels_without_energies_need_a_calibration():
         ("energy,counts\n1,2\n3,4\n", "has 2 channels"),
         (" " * (MAX_FILE_BYTES + 1), "exceeds the limit"),
     ],
-    ids=range(11),
+    ids=range(13),
 )
 def test_invalid_file_is_refused_with_its_name_and_cause(tmp_path, text, expected_message):
     (path := tmp_path / "upload.dat").write_text(text)

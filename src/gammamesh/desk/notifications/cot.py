@@ -52,6 +52,8 @@ def build_marker(
         f"Within {incident.radius_m:.0f} m (95%)",
         incident.strength_text,
     ]
+    if incident.identification is not None:
+        remarks.append(f"Class: {incident.identification.text}")
     if incident.state != "active" or not is_current:
         remarks.append("This is the last known position")
     return Marker(

@@ -15,11 +15,13 @@ from gammamesh.spectra.spectrum import Spectrum, compute_channel_edges
 
 MAX_FILE_BYTES = 16 << 20
 MIN_CHANNEL_COUNT, MAX_CHANNEL_COUNT = 16, 1 << 16
+MAX_LINE_COUNT, MAX_TABLE_LINE_LENGTH = 2 * MAX_CHANNEL_COUNT, 100_000
 MAX_CHANNEL_VALUE = 1e15
 MIN_RANGE_KEV, MAX_RANGE_KEV = 200.0, 30_000.0
 """A top energy outside these is in another unit, or comes from a wrong calibration."""
 MAX_SUFFIX_LENGTH = 8
 XML_ROOT_PATTERN = re.compile(r"<([A-Za-z][\w:.-]*)")
+SPE_DATA_PATTERN = re.compile(r"\$DATA:\s*(\d{1,9})[ \t]+(\d{1,9})\s([^$]*)")
 
 
 def read_spectrum_file(path: Path, coefficients: tuple[float, ...] | None = None) -> list[Spectrum]:
@@ -62,12 +64,10 @@ def _parse_file(path: Path, data: bytes, has_calibration: bool) -> list[RawSpect
     text = data.decode("utf-8-sig", "replace").lstrip()
     if not text:
         raise InputError(f"{path}: the file is empty")
-    # The library accepts a cut file, whose missing channels may hold a threat's lines.
-    if text[0] == "<" and (root := XML_ROOT_PATTERN.search(text)) and f"</{root[1]}" not in text:
-        raise InputError(f"{path}: the file is incomplete: <{root[1][:40]}> is never closed")
+    _check_complete(path, text)
     if text.startswith("{"):
         spectra = parse_npes(path, text)
-    elif "\0" in text or text[0] in "<$" or (table := read_columns(path)) is None:
+    elif not _may_be_table(path, text) or (table := read_columns(path)) is None:
         spectra = read_instrument_file(path)
     elif table.edges_kev or has_calibration:
         spectra = [table]
@@ -80,6 +80,30 @@ def _parse_file(path: Path, data: bytes, has_calibration: bool) -> list[RawSpect
             "JSON file, or UTF-8 CSV with the columns energy_kev and counts"
         )
     return spectra
+
+
+def _check_complete(path: Path, text: str) -> None:
+    """The library accepts a cut file, whose missing channels may hold a threat's lines."""
+    if text[0] == "<" and (root := XML_ROOT_PATTERN.search(text)):
+        if not re.search(rf"</{re.escape(root[1])}\s*>", text):
+            raise InputError(f"{path}: the file is incomplete: <{root[1][:40]}> is never closed")
+    elif text[0] == "$" and (data := SPE_DATA_PATTERN.search(text)):
+        # Some instruments state the number of channels in place of the last one.
+        first, last, count = int(data[1]), int(data[2]), len(data[3].split())
+        if count < last - first:
+            cause = f"$DATA has {count:,} of the channels {first} to {last}"
+            raise InputError(f"{path}: the file is incomplete: {cause}")
+
+
+def _may_be_table(path: Path, text: str) -> bool:
+    """Apply the limits first, since parsing the largest file as a table would take 10 s."""
+    if "\0" in text or text[0] in "<$":
+        return False
+    lines = list(filter(None, text.splitlines()))
+    if len(lines) > MAX_LINE_COUNT:
+        limit = f"a spectrum has at most {MAX_CHANNEL_COUNT:,} channels"
+        raise InputError(f"{path}: has {len(lines):,} lines; {limit}")
+    return max(map(len, lines)) <= MAX_TABLE_LINE_LENGTH
 
 
 def _check_spectrum(
