@@ -4,6 +4,8 @@ RUNNABLE := .venv/runnable
 INSTALLED := .venv/installed
 # Python compiles only the modules that it imports, which are few of those installed.
 PIP_INSTALL := $(BIN)/pip install --quiet --no-compile
+# Container images often set this, and then every process that a test starts compiles its imports.
+unexport PYTHONDONTWRITEBYTECODE
 # Unlike nproc, this honors a container's CPU quota.
 CORE_COUNT = $$($(BIN)/python -c "from gammamesh.runtime.resources import count_cores; print(count_cores())")
 CORES := $(BIN)/python .ci/cores
