@@ -30,14 +30,7 @@ from benchmarks.measurement import (
     subtract_cpu,
     sum_sent_bytes,
 )
-from benchmarks.workload import (
-    NO_TRAFFIC,
-    WARM_UP_S,
-    build_scenario,
-    build_working_port,
-    score_decisions,
-    summarize_ages,
-)
+from benchmarks.workload import WARM_UP_S, build_load, score_decisions, summarize_ages
 from gammamesh.desk.client import DeskClient
 from gammamesh.evaluation.traffic import Traffic
 from gammamesh.importers.config_file import read_config
@@ -168,10 +161,7 @@ def run_benchmark(
         calibration_s=calibration_s,
         duration_s=calibration_s + duration_s,
     )
-    scenario = build_scenario(base, sources, strength_cps, has_storm=storm)
-    traffic = NO_TRAFFIC
-    if working_port:
-        scenario, traffic = build_working_port(scenario, sources, strength_cps)
+    load = build_load(base, sources, strength_cps, has_storm=storm, is_working_port=working_port)
     is_shared = config is not None and read_config(config).radio.shared_transmitter
     options = {"--speed": speed, "--nodes": nodes, "--config": config}
     up_arguments = [item for pair in options.items() if pair[1] is not None for item in pair]
@@ -180,8 +170,8 @@ def run_benchmark(
         directory.mkdir(parents=True, exist_ok=True)
         result = run_cluster(
             directory,
-            scenario,
-            traffic,
+            load.scenario,
+            load.traffic,
             up_arguments,
             captures=capture,
             kills_leaders=kill,

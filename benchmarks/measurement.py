@@ -43,8 +43,9 @@ def measure_memory(records: Iterable[ProcessRecord]) -> dict:
     summary = {}
     for role, role_rows in rows.items():
         values = np.array(role_rows) / MEGABYTE
-        maxima = zip(("peak_rss", "rss", "pss", "private"), values.max(axis=0).round(), strict=True)
-        summary[role] = {**dict(maxima), "total_pss": values[:, 2].sum().round()}
+        names = "peak_rss", "rss", "pss", "private"
+        maxima = zip(names, values.max(axis=0).round().tolist(), strict=True)
+        summary[role] = {**dict(maxima), "total_pss": round(values[:, 2].sum())}
     return summary
 
 

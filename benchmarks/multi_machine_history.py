@@ -1,9 +1,9 @@
 """Records and checks a history on separate machines, whose faults something else injects.
 
 Run `benchmarks.multi_machine prepare --record-history` first. On the recording machine, which no
-fault may hit, pass it a desk's `--host`. Then, with `python -m benchmarks.multi_machine_history`:
+fault may hit, pass it a desk's `--host`. On every other machine, and after its crash, call
+`benchmarks.multi_machine run --secrets SECRETS`. With `python -m benchmarks.multi_machine_history`:
 
-    start DIR --start-unix-s T --secrets SECRETS        on every other machine, and after its crash
     record DIR --start-unix-s T --secrets SECRETS --desk-url URL --desk-url URL
     collect DIR --host NAME                             on every other machine, once it has stopped
     add-faults DIR FAULTS                               with all DIR/history merged into one
@@ -14,30 +14,32 @@ is a JSON list of `MachineFault`.
 """
 
 import os
-import shutil
 from contextlib import closing
-from itertools import permutations
+from itertools import permutations, repeat
 from pathlib import Path
 from typing import Annotated
 
 import msgspec
 import typer
 
-from gammamesh.desk.credentials import CREDENTIALS_FILE_NAME, load_credentials
+from benchmarks.multi_machine import read_json
+from benchmarks.workload import Load
+from gammamesh.desk.credentials import load_credentials
 from gammamesh.evaluation.chaos.readers import Recording
 from gammamesh.evaluation.chaos.run import DRAIN_S
 from gammamesh.evaluation.history.collection import build_manifest, collect_files
 from gammamesh.evaluation.history.events import Fault, Recovery
 from gammamesh.evaluation.history.files import EventWriter, write_truth
+from gammamesh.evaluation.workers import start_workers
 from gammamesh.importers.site_file import read_site
 from gammamesh.model.address import get_desk_address, get_replica_address
 from gammamesh.planning.deployment.plan_files import read_process_plan
 from gammamesh.runtime.clock import SiteClock
 from gammamesh.runtime.files import write_json
+from gammamesh.runtime.resources import count_cores
 from gammamesh.simulator.control import ControlDirectory, LinkCut
-from gammamesh.simulator.ground_truth.scenario import Scenario
 from gammamesh.simulator.ground_truth.world import World
-from gammamesh.simulator.processes import ProcessGroup, ProcessRecord
+from gammamesh.simulator.processes import ProcessRecord
 
 CLOCK_ERROR_S = 0.2
 
@@ -58,49 +60,24 @@ class MachineFault(msgspec.Struct, forbid_unknown_fields=True):
     recoveries: list[Recovery] = []
 
 
-def read_json(path: Path, document_type: type):
-    return msgspec.json.decode(path.read_bytes(), type=document_type)
-
-
-@application.command("start")
-def start_machine(
-    directory: Path,
-    start_unix_s: StartOption,
-    secrets: SecretsOption,
-    listen_host: Annotated[str, typer.Option(help="For a desk's HTTPS.")] = "127.0.0.1",
-) -> None:
-    records = read_json(directory / "processes.json", list[ProcessRecord])
-    for record in records:
-        if record.role == "desk":
-            Path(record.data_directory).mkdir(exist_ok=True)
-            shutil.copy(secrets / CREDENTIALS_FILE_NAME, record.data_directory)
-            record.command += ["--host", listen_host, "--tls-key", str(secrets / "key.pem")]
-            record.command += ["--tls-certificate", str(secrets / "certificate.pem")]
-    control = ControlDirectory(directory / "control")
-    control.path.mkdir(exist_ok=True)
-    ProcessGroup(directory / "logs").start_processes(records)
-    if control.read_clock() is None:
-        start_s = read_json(directory / "truth.json", Scenario).calibration_s
-        clock = SiteClock(1.0, start_s, start_unix_s)
-        clock.sleep_until(start_s)
-        control.write_clock(clock)
-        os.sync()
-
-
 @application.command("record")
 def record_readers(
     directory: Path,
     start_unix_s: StartOption,
     secrets: SecretsOption,
     desk_url: Annotated[list[str], typer.Option()],
+    drain_s: Annotated[
+        float, typer.Option(help="How long to read after the last count.")
+    ] = DRAIN_S,
 ) -> None:
     os.environ["SSL_CERT_FILE"] = str(secrets / "certificate.pem")
-    scenario, history = read_json(directory / "truth.json", Scenario), directory / "history"
+    load, history = read_json(directory / "load.json", Load), directory / "history"
     records = read_json(directory / "processes.json", list[ProcessRecord])
     plan = read_process_plan(directory / "plan", records[0].name)
-    world = World(read_site(directory / "site.csv"), scenario)
-    manifest = build_manifest(plan.desk, scenario, world, plan.config.detection.target_strength_cps)
-    manifest.clock_error_s = CLOCK_ERROR_S
+    world = World(read_site(directory / "site.csv"), load.build_truth())
+    target_cps = plan.config.detection.target_strength_cps
+    manifest = build_manifest(plan.desk, load.scenario, world, target_cps)
+    manifest.clock_error_s, manifest.traffic = CLOCK_ERROR_S, load.traffic
     counts = world.draw_counts(manifest.start_s, manifest.end_s - manifest.start_s)
     write_truth(history, manifest, counts)
     clock = SiteClock(1.0, manifest.start_s, start_unix_s)
@@ -111,16 +88,19 @@ def record_readers(
         closing(EventWriter(history, "readers")) as writer,
         Recording(manifest, desk_url, token, clock, writer),
     ):
-        clock.sleep_until(manifest.end_s + DRAIN_S)
+        clock.sleep_until(manifest.end_s + drain_s)
 
 
 @application.command("collect")
 def collect_machine(directory: Path, host: Annotated[str, typer.Option()]) -> None:
     addresses, history = [], directory / "history"
     history.mkdir(exist_ok=True)
-    for record in read_json(directory / "processes.json", list[ProcessRecord]):
-        plan = read_process_plan(directory / "plan", record.name)
-        collect_files(plan, Path(record.data_directory), history)
+    records = read_json(directory / "processes.json", list[ProcessRecord])
+    plans = [read_process_plan(directory / "plan", record.name) for record in records]
+    data_directories = [Path(record.data_directory) for record in records]
+    with start_workers(count_cores()) as pool:
+        list(pool.map(collect_files, plans, data_directories, repeat(history)))
+    for plan in plans:
         addresses += [detector.address for detector in plan.detectors]
         addresses += [get_replica_address(item.layout.region, item.rank) for item in plan.replicas]
         addresses += [get_desk_address(plan.desk.desk_index)] if plan.desk else []

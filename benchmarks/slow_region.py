@@ -37,7 +37,7 @@ from gammamesh.simulator.launched import LaunchedCluster
 from gammamesh.simulator.processes import GAMMAMESH_COMMAND
 from gammamesh.simulator.throttle import limit_cpu
 
-DETECTOR_COUNT, NODE_COUNT = 900, 27
+DETECTOR_COUNT, REPLICA_TOTAL = 900, 27
 CALIBRATION_S = 1800
 CUT_START_S = CALIBRATION_S + 150
 STANDING_SOURCES = [
@@ -143,7 +143,7 @@ def run_cluster(
     command = [*GAMMAMESH_COMMAND, "generate", directory / "scenario.json", directory]
     subprocess.run(command, check=True, capture_output=True)
     arguments = ["--site", directory / "site.csv", "--counts", directory / "counts.npy"]
-    arguments += ["--calibration-s", CALIBRATION_S, "--nodes", NODE_COUNT, "--speed", speed]
+    arguments += ["--calibration-s", CALIBRATION_S, "--nodes", REPLICA_TOTAL, "--speed", speed]
     with LaunchedCluster(directory / "cluster", arguments) as cluster:
         region = find_status(read_statuses(cluster), x_m, y_m)["region"]
         nodes = [p for p in cluster.processes.values() if p.role == "node" and region in p.regions]

@@ -1,5 +1,6 @@
 """The main job's workload, and the check of a run's decisions against its truth."""
 
+import functools
 import math
 from collections import defaultdict
 from itertools import pairwise
@@ -12,7 +13,7 @@ from gammamesh.evaluation.matching import compute_match_distance, find_nearest_s
 from gammamesh.evaluation.traffic import Traffic, draw_traffic
 from gammamesh.simulator.ground_truth.events import draw_position, draw_source, get_site_bounds
 from gammamesh.simulator.ground_truth.layouts import generate_layout
-from gammamesh.simulator.ground_truth.scenario import Scenario, Shower, SourceTruth
+from gammamesh.simulator.ground_truth.scenario import Obstruction, Scenario, Shower, SourceTruth
 
 WARM_UP_S = 30
 DETECTION_TIME_S = 150
@@ -26,7 +27,18 @@ PLACEMENT_ATTEMPT_COUNT = 200
 SOURCE_FREE_DISTANCE_M = 300.0
 LOCATION_LIMIT_M = 25.0
 DEADLINE_S = 90.0
+TRAFFIC_REACH_M = 1000.0
 NO_TRAFFIC = Traffic()
+
+
+class Load(msgspec.Struct, frozen=True):
+    """The sources of `scenario` are the threats."""
+
+    scenario: Scenario
+    traffic: Traffic
+
+    def build_truth(self) -> Scenario:
+        return self.traffic.extend_scenario(self.scenario)
 
 
 def build_scenario(
@@ -85,6 +97,20 @@ def build_working_port(
     return msgspec.structs.replace(base, sources=sources), traffic
 
 
+def build_load(
+    base: Scenario,
+    source_count: int,
+    strength_cps: float,
+    *,
+    has_storm: bool,
+    is_working_port: bool,
+) -> Load:
+    scenario = build_scenario(base, source_count, strength_cps, has_storm=has_storm)
+    if is_working_port:
+        return Load(*build_working_port(scenario, source_count, strength_cps))
+    return Load(scenario, NO_TRAFFIC)
+
+
 def summarize_values(values: list[float]) -> dict:
     """Return order statistics. An infinite value, such as a missed source's delay, is null."""
     ordered = sorted(values)
@@ -108,19 +134,37 @@ def summarize_share(successes: list[bool]) -> dict:
     return {"count": sum(successes), "of": len(successes), "ci95": np.round(interval, 3).tolist()}
 
 
+def select_traffic(traffic: Traffic, bounds_m: tuple[float, ...]) -> Traffic:
+    """Leave out the legs and stacks that cannot come within `TRAFFIC_REACH_M` of `bounds_m`."""
+    center_m = (bounds_m[0] + bounds_m[2]) / 2, (bounds_m[1] + bounds_m[3]) / 2
+    reach_m = math.dist(center_m, bounds_m[:2]) + TRAFFIC_REACH_M
+
+    def is_near(item: SourceTruth | Obstruction, length_m: float = 0.0) -> bool:
+        return math.dist(center_m, (item.x_m, item.y_m)) <= reach_m + length_m
+
+    legs = tuple(
+        leg
+        for leg in traffic.legs
+        if is_near(leg, math.hypot(*leg.velocity_m_s) * ((leg.end_s or 2**40) - leg.start_s))
+    )
+    return Traffic(legs, tuple(filter(is_near, traffic.stacks)), traffic.gaps)
+
+
 def match_sources(
     decisions: list[dict], sources: tuple[SourceTruth, ...], traffic: Traffic
 ) -> tuple[list, set[str], set[str]]:
     """Return each source's (decision, report) pairs, the traffic's ids, and the other ids."""
     matches, beside_traffic, unexplained = [[] for _ in sources], set(), set()
+    select_local = functools.cache(functools.partial(select_traffic, traffic))
     for decision in decisions:
+        local = select_local(tuple(decision["bounds_m"]))
         for reported in decision["sources"]:
             position_m, time_s = (reported["x_m"], reported["y_m"]), decision["time_s"]
             index, error_m = find_nearest_source(position_m, time_s, sources)
             limit_m = compute_match_distance(reported["radius_m"])
-            if error_m <= min(limit_m, traffic.measure_distance(position_m, time_s)):
+            if error_m <= min(limit_m, local.measure_distance(position_m, time_s)):
                 matches[index].append((decision, reported))
-            elif traffic.can_cause_incident(position_m, time_s):
+            elif local.can_cause_incident(position_m, time_s):
                 beside_traffic.add(reported["incident"])
             else:
                 unexplained.add(reported["incident"])

@@ -45,10 +45,14 @@ def run_command(
     name: NameOption,
     data_directory: DataOption,
     control_directory: ControlOption = None,
+    is_traced: Annotated[
+        bool, typer.Option("--trace", help="Log every 5 s where the node's time goes.")
+    ] = False,
 ) -> None:
     """Run one fusion node of a deployment."""
     # The other process commands import this module, and need no detection engine.
     from gammamesh.runtime.node import run_node
 
     plan = read_role_plan(plan_directory, name, "node")
-    run_node(plan, plan_directory, data_directory, select_runner(control_directory))
+    create_runner = select_runner(control_directory)
+    run_node(plan, plan_directory, data_directory, create_runner, is_traced=is_traced)

@@ -2,6 +2,7 @@
 
 import asyncio
 import gc
+import time
 import traceback
 from collections import Counter, defaultdict
 from collections.abc import Callable
@@ -15,6 +16,7 @@ import msgspec
 from gammamesh.model.address import split_replica_address
 from gammamesh.model.plan import ProcessPlan, ReplicaPlan
 from gammamesh.planning.deployment.plan_files import read_calibration
+from gammamesh.protocol.link.port import Station
 from gammamesh.region.replica import Replica
 from gammamesh.region.store import RegionWrite
 from gammamesh.runtime.disk_marks import DiskMarks
@@ -22,6 +24,7 @@ from gammamesh.runtime.kernels import load_kernels, release_compiler_pages
 from gammamesh.runtime.logs import log_event
 from gammamesh.runtime.rekeying import PlanReloader, get_address
 from gammamesh.runtime.slices import LoopScheduler
+from gammamesh.runtime.tracing import TracedStation, Usage
 from gammamesh.runtime.udp import RunnerFactory, UdpRunner, run_process
 from gammamesh.storage.database import NodeDatabase
 from gammamesh.storage.errors import StorageError
@@ -37,11 +40,16 @@ MAX_PAUSE_S = 0.05
 
 
 class GroupCommitter:
-    """Makes all the writes that arrive during one fsync durable with the next."""
+    """Makes all the writes that arrive during one fsync durable with the next.
+
+    `busy_s` is the total duration of the commits.
+    """
 
     def __init__(
         self, database: NodeDatabase, runner: UdpRunner, marks: DiskMarks, replica_count: int
     ) -> None:
+        self.busy_s = 0.0
+        self.is_writing = False
         self._marks = marks
         self._database = database
         self._pause_s = min((replica_count - 1) * PAUSE_PER_REPLICA_S, MAX_PAUSE_S)
@@ -53,6 +61,7 @@ class GroupCommitter:
 
     def add_write(self, station: "DurableReplica", write: RegionWrite) -> None:
         self._pending.append((station, write))
+        self.is_writing = True
         self._has_work.set()
 
     def report_failure(self, error: StorageError) -> None:
@@ -68,7 +77,7 @@ class GroupCommitter:
                 raise self._failure
             batch, self._pending = self._pending, []
             await self._commit_writes([write for _, write in batch])
-            now = self._runner.clock.get_now()
+            now, self.is_writing = self._runner.clock.get_now(), bool(self._pending)
             for station, _ in batch:
                 station.replica.confirm_write(now)
                 if self._marks.is_enabled:
@@ -82,12 +91,17 @@ class GroupCommitter:
         await asyncio.to_thread(self._executor.shutdown)
 
     async def _commit_writes(self, writes: list[RegionWrite]) -> None:
-        commit = asyncio.wrap_future(self._executor.submit(self._database.commit, writes))
+        commit = asyncio.wrap_future(self._executor.submit(self._commit_in_thread, writes))
         for _ in range(COMMIT_WAIT_COUNT):
             await asyncio.wait([commit], timeout=COMMIT_TIMEOUT_S / COMMIT_WAIT_COUNT)
             if commit.done():
                 return commit.result()
         raise StorageError(f"{self._database.file.path}: a commit exceeds {COMMIT_TIMEOUT_S:g} s")
+
+    def _commit_in_thread(self, writes: list[RegionWrite]) -> None:
+        started_at = time.perf_counter()
+        self._database.commit(writes)
+        self.busy_s += time.perf_counter() - started_at
 
 
 class DurableReplica:
@@ -130,7 +144,12 @@ def _log_scoring_fault(region: int, fault: str, error: Exception) -> None:
 
 
 def run_node(
-    plan: ProcessPlan, plan_directory: Path, data_directory: Path, create_runner: RunnerFactory
+    plan: ProcessPlan,
+    plan_directory: Path,
+    data_directory: Path,
+    create_runner: RunnerFactory,
+    *,
+    is_traced: bool = False,
 ) -> None:
     """Run until SIGTERM or SIGINT. While the disk fails, the node is silent and keeps retrying."""
     regions = {replica.layout.region for replica in plan.replicas}
@@ -164,6 +183,7 @@ def run_node(
             runner,
             scheduler,
             create_replica,
+            is_traced=is_traced,
         )
         for directory, group in _group_replicas(plan, data_directory).items()
     ]
@@ -193,13 +213,15 @@ async def _serve(
     runner: UdpRunner,
     scheduler: LoopScheduler,
     create_replica: Callable[[ReplicaPlan, NodeDatabase], Replica],
+    *,
+    is_traced: bool = False,
 ) -> None:
     while True:
         try:
             with closing(
                 NodeDatabase.open(data_directory, _get_identity(plan), plan.config.storage)
             ) as database:
-                await _run_replicas(plan, database, runner, scheduler, create_replica)
+                await _run_replicas(plan, database, runner, scheduler, create_replica, is_traced)
         except StorageError as error:
             log_event("storage_failed", process=plan.name, error=str(error))
         # The failed replicas are cyclic garbage, which an idle process would never collect.
@@ -213,14 +235,24 @@ async def _run_replicas(
     runner: UdpRunner,
     scheduler: LoopScheduler,
     create_replica: Callable[[ReplicaPlan, NodeDatabase], Replica],
+    is_traced: bool,
 ) -> None:
     """Run until the disk fails. Return only once no commit uses `database`."""
     committer = GroupCommitter(database, runner, DiskMarks(_get_identity(plan)), len(plan.replicas))
     replicas: list[Replica] = []
+
+    def read_usage() -> Usage:
+        return Usage(scheduler.job_cpu_s, committer.busy_s, runner.host.sent_bytes)
+
     try:
         for replica_plan in plan.replicas:
             replicas.append(replica := create_replica(replica_plan, database))
-            station = scheduler.stations[replica.jobs] = DurableReplica(replica, committer)
+            station: Station = DurableReplica(replica, committer)
+            if is_traced:
+                station = TracedStation(
+                    station, replica, runner.clock, read_usage, lambda: committer.is_writing
+                )
+            scheduler.stations[replica.jobs] = station
             runner.add_station(station)
             await asyncio.sleep(0)
         await committer.run()
