@@ -182,15 +182,17 @@ def measure_steady_state(
     records: list[ProcessRecord], clock: SiteClock, end_s: int, capture_s: int, capture_path: Path
 ) -> dict:
     first_s, first_cpu = clock.read_site_time(), measure_cpu(records)
-    psutil.cpu_percent()
+    psutil.cpu_times_percent()
     if capture_s:
         clock.sleep_until(end_s - capture_s)
         with capture_ports([record.udp_port for record in records], capture_path):
             clock.sleep_until(end_s)
     clock.sleep_until(end_s)
     cpu_s = subtract_cpu(measure_cpu(records), first_cpu)
+    percents = psutil.cpu_times_percent()
     return {
-        "machine_busy_fraction": psutil.cpu_percent() / 100,
+        "busy_percent": round(100 - percents.idle - percents.iowait - percents.steal),
+        "stolen_percent": round(percents.steal),
         "cores": {role: round(cpu_s[role] / (end_s - first_s), 3) for role in cpu_s},
         "memory_mb": measure_memory(records),
     }

@@ -287,13 +287,21 @@ def print_machines(machines: dict[str, dict]) -> None:
         [
             index,
             machine["loop_ms"],
-            round(100 * machine["machine_busy_fraction"]),
+            machine["busy_percent"],
+            machine["stolen_percent"],
             ", ".join(f"{role} {cores:.2f}" for role, cores in machine["cores"].items()),
             ", ".join(f"{role} {item['rss']:.0f}" for role, item in machine["memory_mb"].items()),
         ]
         for index, machine in enumerate(machines.values())
     ]
-    header = ["Machine", "Reference loop, ms", "Busy, %", "Cores", "Largest process, MB"]
+    header = [
+        "Machine",
+        "Reference loop, ms",
+        "Busy, %",
+        "Stolen, %",
+        "Cores",
+        "Largest process, MB",
+    ]
     print_table("The machines that hosted the processes.", header, rows)
 
 

@@ -133,7 +133,7 @@ class TracedStation:
 
     def _log_trace(self, time_s: float) -> None:
         trace = Trace(
-            *structs.astuple(self._read_usage()),
+            **structs.asdict(self._read_usage()),
             region=self._region,
             time_s=time_s,
             cpu_s=time.process_time(),
