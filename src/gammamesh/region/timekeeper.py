@@ -30,7 +30,7 @@ class Timekeeper:
         now: float,
     ) -> None:
         self.clock = ReplicaClock(len(peer_addresses) + 1, read_clock, now)
-        self.exchange = ClockExchange(peer_addresses, radio, self.clock, read_clock)
+        self.exchange = ClockExchange(raft.rank, peer_addresses, radio, self.clock, read_clock)
         self.has_all_desk_times = False
         self._raft = raft
         self._state = state
@@ -65,7 +65,7 @@ class Timekeeper:
             is_leader = self._prepare_start(now)
         if (step_s := self.clock.update(is_leader, now)) and tail is not None:
             self.clock.finish_step(self._appender.step_time(tail, step_s, now), now)
-        self.exchange.poll(now)
+        self.exchange.poll(raft.leader_rank, now)
 
     def _prepare_start(self, now: float) -> bool:
         """Pass the detectors' time to the clock. Return whether the leader may start a time."""

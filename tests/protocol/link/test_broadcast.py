@@ -215,6 +215,45 @@ def test_bulk_data_fills_the_gaps_and_links_take_turns():
     assert abs(first_s - second_s) < 2
 
 
+def test_backfill_keeps_a_share_of_a_transmitter_that_urgent_data_fills():
+    network, leader, stations = connect_star(FOLLOWERS + DESKS)
+    network.send(leader, FOLLOWERS[0], bytes(1500), Priority.BACKFILL, reliable=True)
+    network.send(leader, DESKS[0], bytes(100), Priority.REPAIR, reliable=True)
+    for _ in range(60):
+        multicast(network, leader, FOLLOWERS, bytes(200), Priority.CONTROL)
+        network.run_for(1)
+    assert bytes(1500) in stations[FOLLOWERS[0]].messages
+    assert len(stations[FOLLOWERS[1]].messages) >= 44
+    assert stations[DESKS[0]].messages == []
+
+
+def test_a_session_takes_four_frames_and_acknowledgements_share_theirs():
+    network = Network(SHARED)
+    leader = network.start_station(LEADER, *range(16))
+    heads = [network.start_station(head, LEADER) for head in range(16)]
+    for head in heads:
+        network.send(head, LEADER, b"count", Priority.FRESH)
+    network.run_for(10)
+    assert measure_sent_bytes(network) <= 16 * 64
+    multicast(network, leader, range(16), b"beacon")
+    network.run_for(1)
+    assert all(head.messages == [b"beacon"] for head in heads)
+
+
+def test_tags_of_the_session_before_a_restart_are_not_taken_for_a_guess():
+    network, leader, stations = connect_star(FOLLOWERS)
+    restarted = network.start_station(FOLLOWERS[0], LEADER)
+    network.host.is_link_cut = lambda source, _: restarted.sessions and source == FOLLOWERS[0]
+    for index in range(20):
+        if index == 6:
+            assert restarted.sessions
+            network.host.is_link_cut = None
+        multicast(network, leader, FOLLOWERS, b"entry")
+        network.run_for(0.5)
+    assert restarted.messages
+    assert not leader.radio._links[FOLLOWERS[0]].needs_long_tags
+
+
 def forge_section(leader, peers, payload, guess):
     """Return what a member can build: the audience key, and guessed keys of the other members."""
     links = tuple(leader.radio._links[peer] for peer in peers)

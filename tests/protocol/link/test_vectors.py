@@ -25,16 +25,14 @@ def exchange_frames():
     frames, now = [], 0.0
     for detector in detectors:
         detector.send(REPLICA, bytes.fromhex("abcd"), Priority.FRESH, now)
-        for sender, receiver in [(detector, replica), (replica, detector)] * 2 + [
-            (detector, replica)
-        ]:
+        for sender, receiver in [(detector, replica), (replica, detector)] * 2:
             now += 0.3
             [(_, _, frame)] = sender.take_frames(now)
             receiver.receive_frame(sender.address, frame, now)
             frames.append(frame.hex())
     detectors[0].send(REPLICA, bytes.fromhex("c0ffee01"), Priority.FRESH, now)
     replica.multicast([7, 8], bytes.fromhex("beac04"), Priority.FRESH, now)
-    return frames[:5] + [
+    return frames[:4] + [
         radio.take_frames(now + 1)[0][2].hex() for radio in (detectors[0], replica)
     ]
 
@@ -48,6 +46,9 @@ def test_documented_steps_open_the_frames():
     frame = bytes.fromhex(VECTORS["message"])
     nonce, layout = frame[4:12] + b"\0", bytes([len(frame), frame[12]])
     assert AESCCM(secret[:16], 4).decrypt(nonce, frame[13:], layout).hex() == "c0ffee01"
+    frame = bytes.fromhex(VECTORS["WELCOME"])
+    offer = AESCCM(secret[:16], 4).decrypt(frame[4:12] + b"\0", frame[21:], frame[12:21])
+    assert offer == bytes(3) + b"\x22" * 16
     frame = bytes.fromhex(VECTORS["multicast"])
     nonce, layout = frame[4:12] + b"\0", bytes([len(frame), frame[12]])
     plaintext = AESCCM(b"\x22" * 16, 4).decrypt(nonce, frame[13:], layout)

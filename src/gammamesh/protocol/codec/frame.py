@@ -43,8 +43,8 @@ CIPHER_KEY_BYTES = 16
 HANDSHAKE_HEADER = struct.Struct(">IIHHHH")
 """Destination, source, protocol version, 0, 0 and kind. All releases share this layout."""
 HELLO = 0x0001
-WELCOME = 0x0002
-HANDSHAKE_KINDS = {kind.to_bytes(6): kind for kind in (HELLO, WELCOME)}
+VERSION_1_WELCOME = 0x0002
+HANDSHAKE_KINDS = {kind.to_bytes(6): kind for kind in (HELLO, VERSION_1_WELCOME)}
 """By bytes 10 to 15 of a frame. No other frame matches, as a selector is never 0."""
 NONCE_BYTES = 8
 
@@ -56,6 +56,8 @@ AUDIENCE_SHIFT = 3
 MEMBERS_SHIFT = 5
 UNICAST = LONG_TAGS
 """The selector of a frame's only section, if that is for the header's destination alone."""
+WELCOME = 1 << AUDIENCE_SHIFT
+"""As `UNICAST`, but a handshake nonce precedes the ciphertext, and the content is an offer."""
 
 # The descriptors of chunks. Those of reliable segments have two bytes, and the others one.
 MESSAGE = 0x01
@@ -152,8 +154,24 @@ def decrypt_section(cipher: AESCCM, nonce: bytes, data: bytes, layout: bytes) ->
         return None
 
 
+def seal_welcome(prefix: bytes, keys: SessionKeys, own_nonce: bytes, offer: bytes) -> bytes:
+    head = SINGLE_BYTES[WELCOME] + own_nonce
+    return prefix + head + keys.cipher.encrypt(build_nonce(prefix, 0), offer, head)
+
+
+def get_welcome_nonce(frame: bytes) -> bytes:
+    return frame[PREFIX_BYTES + 1 :][:NONCE_BYTES]
+
+
+def open_welcome(frame: bytes, keys: SessionKeys) -> bytes | None:
+    """Return the offer, or None if `frame` is not authentic."""
+    start = PREFIX_BYTES + 1 + NONCE_BYTES
+    nonce, head = build_nonce(frame, 0), frame[PREFIX_BYTES:start]
+    return decrypt_section(keys.cipher, nonce, frame[start:], head)
+
+
 def seal_handshake(link_key: bytes, body: bytes) -> bytes:
-    """Return `body` (header and nonces) followed by its MAC."""
+    """Return `body` (header and nonce) followed by its MAC."""
     return body + blake2s(bytes(6) + body, key=link_key, digest_size=TAG_BYTES).digest()
 
 

@@ -6,7 +6,7 @@ when the peer acknowledges a later one, when the peer starts a frame after this 
 arrived and does not acknowledge it, or on a timeout. See journal/link-layer.md.
 
 A session starts with each end's offer: the other's member index and the key of its audience. Once
-that is acknowledged, the peer is a member, and shares frames and sections with others.
+the peer is known to have that, it is a member, and shares frames and sections with others.
 """
 
 import math
@@ -20,7 +20,6 @@ from gammamesh.model.version import PeerVersionError
 from gammamesh.protocol.codec.frame import (
     ACK,
     ACK_REQUEST,
-    ADDRESSES,
     AUDIENCE_SHIFT,
     BROADCAST_ADDRESS,
     CIPHER_KEY_BYTES,
@@ -39,6 +38,8 @@ from gammamesh.protocol.codec.frame import (
     SEGMENT_ID_MASK,
     SINGLE_BYTES,
     UNICAST,
+    WELCOME,
+    Audience,
     Chunk,
     SessionKeys,
     build_nonce,
@@ -48,6 +49,8 @@ from gammamesh.protocol.codec.frame import (
     find_audience,
     get_member_tag_bytes,
     get_pairwise_tag_bytes,
+    get_welcome_nonce,
+    open_welcome,
     split_chunks,
     split_sections,
 )
@@ -68,6 +71,7 @@ ACK_DATA = struct.Struct(">HH")
 """Low bits of the highest counter received, and a bit for each of the 16 before it."""
 OFFER_DATA = struct.Struct(f">H?{CIPHER_KEY_BYTES}s")
 """The receiver's member index, whether the sender requires long tags, and the audience key."""
+BROADCAST_PREFIX = BROADCAST_ADDRESS.to_bytes(4)
 
 OpenSection = tuple[int, int, int, bytes]
 """(selector, this end's position among the members, member count, content)."""
@@ -83,8 +87,10 @@ class Link:
         "_audience_cipher",
         "_held_segments",
         "_in_flight",
+        "_is_confirmed",
         "_is_silent",
         "_multicast_floor",
+        "_offer_counter",
         "_own_audience",
         "_own_bit",
         "_queue",
@@ -95,6 +101,7 @@ class Link:
         "_seconds_per_byte",
         "_stalled_since",
         "_waiting",
+        "_welcome_offer",
         "ack_due_at",
         "ack_request_at",
         "audience",
@@ -109,6 +116,7 @@ class Link:
         "keys",
         "last_heard",
         "needs_long_tags",
+        "needs_pairwise_ack",
         "numbers",
         "peer",
         "peer_frame_s",
@@ -137,16 +145,21 @@ class Link:
         self._seconds_per_byte = 1 / bytes_per_s
         self._waiting: list[tuple[Item, int]] = []
         """The messages, with their priorities, that await a session."""
-        self._received_counter = self._received_mask = self._own_bit = self._multicast_floor = 0
+        self._welcome_offer = b""
+        """That of the first WELCOME since the last start of a session."""
+        self._own_bit = 0
         self._reset_session(None)
 
     def _reset_session(self, keys: SessionKeys | None) -> None:
         self.keys = keys
         self.numbers = SegmentNumbers()
         self.is_offer_due = keys is not None
-        self.is_member = self.needs_long_tags = self._is_silent = False
+        self.is_member = self.needs_long_tags = self.needs_pairwise_ack = self._is_silent = False
+        self._is_confirmed = False
+        """Whether the peer has sent a pairwise section, and so has adopted this session."""
         self.ack_due_at = self.ack_request_at = self._stalled_since = INFINITY
-        self._received_counter = self._received_mask = self._multicast_floor = 0
+        self._received_counter = self._received_mask = 0
+        self._multicast_floor = self._offer_counter = 0
         self._in_flight: list[tuple[int, float, list[Chunk]]] = []
         self._held_segments: list[Chunk] = []
         self._reassembler: Reassembler | None = None
@@ -174,17 +187,21 @@ class Link:
         return bool(self._in_flight or self._held_segments)
 
     def handle_timers(self, now: float) -> None:
-        """A peer that has been silent for two timeouts gets ack requests in place of data."""
+        """A peer that has been silent for two timeouts gets ack requests in place of data.
+
+        A replica of the own region sends every second, so for it one timeout is enough.
+        """
         if self._in_flight and now >= self._get_retransmission_time():
             _, finished_at, segments = self._in_flight.pop(0)
             self._stalled_since = min(self._stalled_since, finished_at)
-            if self._is_silent:
+            is_unheard = self.last_heard < finished_at
+            if self._is_silent or (is_unheard and self.audience == Audience.OWN_REPLICAS):
                 if not self._held_segments:
                     self.ack_request_at = now
                 self._held_segments += segments
             else:
                 self._retransmit(segments, now)
-            self._is_silent = self.last_heard < finished_at
+            self._is_silent = is_unheard
         if now > self._stalled_since + SESSION_TIMEOUT_S and (self._held_segments or self._waiting):
             self.end_session()
 
@@ -195,13 +212,18 @@ class Link:
         )
         return self.handshake.build_hello(now)
 
+    def take_welcome(self, counter: int, now: float) -> bytes:
+        offer = self._encode_offer()
+        self._welcome_offer = self._welcome_offer or offer
+        return self.handshake.take_welcome(counter, offer, now)
+
     def take_offer(self) -> Chunk:
         self.is_offer_due = False
         return OFFER, self._encode_offer()
 
     def take_ack(self, position: int, now: float) -> Chunk:
         """`position` is that of the peer among the members of the section."""
-        descriptor, self.ack_due_at = ACK + position, INFINITY
+        descriptor, self.ack_due_at, self.needs_pairwise_ack = ACK + position, INFINITY, False
         if now >= self.ack_request_at:
             descriptor = ACK_REQUEST
             self.ack_request_at = now + ACK_REQUEST_INTERVAL_S if self._held_segments else INFINITY
@@ -219,7 +241,7 @@ class Link:
         """Drop all that is queued, and start a handshake."""
         self._drop_messages()
         if self.keys is not None:
-            self.handshake.forget_session()
+            self.handshake.end_session()
         self._reset_session(None)
         self.is_hello_requested = True
 
@@ -231,6 +253,11 @@ class Link:
         counter = int.from_bytes(frame[8:PREFIX_BYTES])
         if selector | PLAIN == UNICAST | PLAIN:
             sections = [(selector, 0, 1, self._open_unicast(frame, now))]
+            if not self._is_confirmed:
+                self._confirm_session(counter)
+        elif selector == WELCOME:
+            self._receive_welcome(frame, counter, now)
+            return []
         elif not selector and (kind := HANDSHAKE_KINDS.get(frame[10:HEADER_BYTES])):
             self._receive_handshake(kind, frame, now)
             return []
@@ -267,7 +294,10 @@ class Link:
         for peer_nonce in self.handshake.candidate_nonces:
             cipher = self.handshake.derive_candidate(peer_nonce).cipher
             if content := decrypt_section(cipher, nonce, data, layout):
+                # The peer has this end's nonce from a WELCOME, and so has an offer too.
+                has_offer = self._welcome_offer == self._encode_offer()
                 self._start_session(peer_nonce, now)
+                self.is_member, self.is_offer_due = has_offer, not has_offer
                 return content
         raise self._reject_frame()
 
@@ -276,7 +306,7 @@ class Link:
         keys, own_bit = self.keys, self._own_bit
         if keys is None or self._audience_cipher is None or counter <= self._multicast_floor:
             raise self._reject_frame()
-        opened = []
+        decrypted = []
         sections, layout = split_sections(frame)
         for index, (selector, data) in enumerate(sections):
             members = selector >> MEMBERS_SHIFT
@@ -286,6 +316,13 @@ class Link:
             cipher = keys.cipher if members == own_bit else self._audience_cipher
             if not (content := decrypt_section(cipher, nonce, data, layout)):
                 raise self._reject_frame()
+            if members == own_bit and not self._is_confirmed:
+                self._confirm_session(counter)
+            decrypted.append((selector, members, nonce, content))
+        if not (self._is_confirmed if decrypted else frame.startswith(BROADCAST_PREFIX)):
+            raise self._reject_frame()
+        opened = []
+        for selector, members, nonce, content in decrypted:
             position, count = (members & own_bit - 1).bit_count(), members.bit_count()
             if count > 1 and (size := get_member_tag_bytes(selector)):
                 content, tags = content[: -size * count], content[-size * count :]
@@ -293,8 +330,6 @@ class Link:
                 is_valid = compare_digest(tags[position * size :][:size], expected)
                 self._check_member_tag(selector, is_valid and bool(content))
             opened.append((selector, position, count, content))
-        if not opened and ADDRESSES.unpack_from(frame)[0] != BROADCAST_ADDRESS:
-            raise self._reject_frame()
         return opened
 
     def _check_member_tag(self, selector: int, is_valid: bool) -> None:
@@ -331,22 +366,23 @@ class Link:
                 self._get_reassembler().add_fragment(counter, descriptor, data, messages)
             elif descriptor in (ACK + position, ACK_REQUEST) and len(data) == ACK_DATA.size:
                 if descriptor == ACK_REQUEST:
-                    self.ack_due_at = now
+                    self.ack_due_at, self.needs_pairwise_ack = now, True
                 self._receive_ack(data, now)
             elif descriptor == OFFER and member_count == 1 and len(data) == OFFER_DATA.size:
-                self._receive_offer(counter, data, now)
+                self.ack_due_at, self.needs_pairwise_ack = now, True
+                self._receive_offer(counter, data)
 
     def _get_reassembler(self) -> Reassembler:
         if self._reassembler is None:
             self._reassembler = Reassembler()
         return self._reassembler
 
-    def _receive_offer(self, counter: int, data: bytes, now: float) -> None:
-        self.ack_due_at = now
-        if counter > self._multicast_floor:
+    def _receive_offer(self, counter: int, data: bytes) -> None:
+        if counter > self._offer_counter:
             index, self.needs_long_tags, key = OFFER_DATA.unpack(data)
             self._audience_cipher = create_audience_cipher(key, self._own_audience)
-            self._own_bit, self._multicast_floor = 1 << index, counter
+            self._own_bit, self._offer_counter = 1 << index, counter
+            self._multicast_floor = max(self._multicast_floor, counter)
 
     def _encode_offer(self) -> bytes:
         return OFFER_DATA.pack(self.index, self._requires_long_tags, self.audience_key)
@@ -408,16 +444,29 @@ class Link:
             self._queue.add_item(item, priority)
         self._reset_session(self.handshake.derive_candidate(peer_nonce))
         self.handshake.accept_candidate(peer_nonce)
-        self.is_hello_requested = False
+        self.is_hello_requested, self._welcome_offer = False, b""
         self.session_count += 1
         self.last_heard = now
 
     def _receive_handshake(self, kind: int, frame: bytes, now: float) -> None:
         try:
-            peer_nonce = self.handshake.receive(kind, frame, now)
+            self.handshake.receive(kind, frame, now)
         except PeerVersionError:
             # A HELLO shows the peer this end's version.
             self.is_hello_requested |= self.keys is None and kind == HELLO
             raise
-        if peer_nonce:
+
+    def _receive_welcome(self, frame: bytes, counter: int, now: float) -> None:
+        peer_nonce = get_welcome_nonce(frame)
+        is_repeated = self.handshake.is_session_nonce(peer_nonce)
+        keys = self.keys if is_repeated else self.handshake.derive_candidate(peer_nonce)
+        offer = keys and open_welcome(frame, keys)
+        if not offer or len(offer) != OFFER_DATA.size:
+            raise ProtocolError(f"WELCOME from {self.peer} is stale or not authentic")
+        if not is_repeated:
             self._start_session(peer_nonce, now)
+            self._receive_offer(counter, offer)
+
+    def _confirm_session(self, counter: int) -> None:
+        """Frames before `counter` may have the member tags of an earlier session."""
+        self._is_confirmed, self._multicast_floor = True, max(self._multicast_floor, counter - 1)

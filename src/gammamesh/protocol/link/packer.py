@@ -139,8 +139,9 @@ class FramePacker(FrameContents):
         if now < link.ack_request_at:
             if link.ack_due_at == INFINITY:
                 return
-            shared = (key for key in self.sections if link in key[: MAX_ACK_POSITION + 1])
-            links = next(shared, links)
+            if not link.needs_pairwise_ack:
+                shared = (key for key in self.sections if link in key[: MAX_ACK_POSITION + 1])
+                links = next(shared, links)
             if links not in self.sections and link.ack_due_at > now + ACK_DELAY_S / 2:
                 return
         size = self.size + self.measure_overhead(links, ACK) + ACK_DATA.size

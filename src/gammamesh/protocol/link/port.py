@@ -279,6 +279,10 @@ class Radio:
             if now - refused_at < REFUSAL_LIFETIME_S and self.get_last_heard(peer) < refused_at
         ]
 
+    def get_frame_duration_s(self) -> float:
+        """Return the serialization time of the frame being received."""
+        return self._received_frame_s
+
     def get_frame_transit_s(self) -> float:
         """Return the usual time from the start of the frame being received to its arrival."""
         return self._received_frame_s + PROPAGATION_DELAY_S
@@ -320,8 +324,7 @@ class Radio:
             self._activate_link(link)
         if link.session_count == session_count:
             return False, messages
-        if not session_count:
-            self._get_transmitter(peer).enroll_link(link)
+        self._get_transmitter(peer).enroll_link(link)
         if self.join_filter is not None:
             self.join_filter.confirm_peer(peer)
         return True, messages

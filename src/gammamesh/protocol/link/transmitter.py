@@ -2,7 +2,8 @@
 
 A frame starts only after the previous one has ended, which is what enforces the byte rate. It
 arrives once all of it has been sent, so bulk data never lengthens an urgent frame, and is cut to
-end before the next urgent one is expected. See journal/broadcast-link.md.
+end before the next urgent one is expected. Only backfill that has found no idle air time goes ahead
+of urgent data, for a bounded share. See journal/broadcast-link.md.
 """
 
 import math
@@ -25,11 +26,15 @@ from gammamesh.protocol.link.queue import BULK_PRIORITIES, URGENT_PRIORITIES, Pr
 
 INFINITY = math.inf
 MIN_BULK_FRAME_BYTES = 70
+SHARE_FRAME_BYTES, SHARE_INTERVAL_S = 120, 3.0
+"""While backfill waits, it gets at least one such frame in each interval."""
 RESERVATION_HOLD_S = 0.1
 """Bulk data waits this long for a reserved frame that is late."""
 MAX_RESERVATION_COUNT = 8
 ACK_RESERVE_BYTES = 14
 MAX_ACK_RESERVE_BYTES = 3 * ACK_RESERVE_BYTES
+MAX_ACK_WAIT_S = 0.4
+"""Acknowledgements wait this long behind handshakes, and so share a frame."""
 FREE_HELLO_COUNT = 2
 HELLO_RETRY_INTERVAL_S = 3.0
 """Between a node's further HELLOs to all silent peers together, other than its own replicas."""
@@ -83,6 +88,7 @@ class Transmitter:
         "_links",
         "_nonce_source",
         "_reservations",
+        "_share_due_at",
         "_was_urgent",
         "busy_until",
         "deadline",
@@ -102,7 +108,7 @@ class Transmitter:
     ) -> None:
         self.queue = SendQueue()
         self.requests: dict[Supplier, Request] = {}
-        self.deadline = INFINITY
+        self.deadline = self._share_due_at = INFINITY
         self.busy_until = self._hello_retry_at = -INFINITY
         self.sent_bytes = self._counter = 0
         self._has_deferred_data = self._was_urgent = False
@@ -112,7 +118,7 @@ class Transmitter:
         self._create_builder = create_builder
         self._is_shared = is_shared
         self._links: list[Link] = []
-        """Those that have had a session."""
+        """Those that have an index."""
         self._active_links: dict[Link, None] = {}
         """Those that may have a deadline."""
         self._audience_keys: dict[int, bytes] = {}
@@ -122,7 +128,9 @@ class Transmitter:
     # Links and keys
 
     def enroll_link(self, link: Link) -> None:
-        """Give `link`, whose first session starts, the lowest free index and its audience's key."""
+        """Give `link` the lowest free index and its audience's key, before its first offer."""
+        if link.index >= 0:
+            return
         indexes = {other.index for other in self._links if other.audience == link.audience}
         link.index = min(set(range(len(indexes) + 1)) - indexes)
         link.audience_key = self._audience_keys.get(link.audience) or self._draw_key(link.audience)
@@ -169,9 +177,16 @@ class Transmitter:
         is_urgent = urgent_at <= now
         transmission = None
         # Handshakes alternate with urgent frames, so that neither starves the other.
-        if self._active_links and not (is_urgent and self._has_deferred_data):
+        is_waiting = is_urgent or any(
+            link.ack_due_at + MAX_ACK_WAIT_S <= now for link in self._active_links
+        )
+        if self._active_links and not (is_waiting and self._has_deferred_data):
             transmission = self._take_handshake(now)
-        self._has_deferred_data = is_urgent and transmission is not None
+        self._has_deferred_data = is_waiting and transmission is not None
+        if not self.queue.items[Priority.BACKFILL]:
+            self._share_due_at = INFINITY
+        elif transmission is None:
+            transmission = self._take_backfill_share(now)
         if transmission is None:
             transmission = self._take_data(is_urgent, bulk_at <= now, now)
         self.deadline = self._compute_deadline(now, has_sent=transmission is not None)
@@ -233,7 +248,9 @@ class Transmitter:
             ] or links
         link = min(links, key=_rank_handshake)
         if link.handshake.pending_welcome:
-            frame = link.handshake.take_welcome(now)
+            self.enroll_link(link)
+            frame = link.take_welcome(self._counter + 1, now)
+            self._advance_counter()
         elif link.keys is None:
             if self._is_rate_limited(link):
                 self._hello_retry_at = now + HELLO_RETRY_INTERVAL_S
@@ -253,6 +270,18 @@ class Transmitter:
             return not link.is_member and min(link.ack_due_at, link.ack_request_at) <= now
         is_limited = now < self._hello_retry_at and self._is_rate_limited(link)
         return link.get_deadline() <= now and not is_limited
+
+    def _take_backfill_share(self, now: float) -> Transmission | None:
+        self._share_due_at = min(self._share_due_at, now + SHARE_INTERVAL_S)
+        if now < self._share_due_at:
+            return None
+        packer = self._start_frame(SHARE_FRAME_BYTES)
+        packer.add_items(Priority.BACKFILL)
+        if not packer.sections:
+            self._share_due_at = INFINITY
+            return None
+        self._share_due_at = max(self._share_due_at + SHARE_INTERVAL_S, now + SHARE_INTERVAL_S / 2)
+        return self._finish_frame(packer, now)
 
     def _take_data(self, is_urgent: bool, has_bulk: bool, now: float) -> Transmission | None:
         gap_bytes, gap_end = 0, INFINITY
@@ -280,6 +309,8 @@ class Transmitter:
             self._was_urgent &= not gap_bytes
             return None
         self._was_urgent = is_urgent or not gap_bytes
+        if gap_bytes:
+            self._share_due_at += SHARE_INTERVAL_S * packer.size / SHARE_FRAME_BYTES
         return self._finish_frame(packer, now)
 
     def _add_messages(self, packer: FramePacker, priorities: range, now: float) -> None:
@@ -305,7 +336,7 @@ class Transmitter:
     def _finish_frame(self, packer: FramePacker, now: float) -> Transmission:
         for link in self._active_links:
             packer.add_ack(link, now)
-        counter = self._counter = self._counter + 1
+        counter = self._counter + 1
         frame = packer.seal_frame(self._address, counter, self._audience_ciphers)
         addressees: list[int] = []
         transmission = self._transmit(addressees, frame, now)
@@ -317,15 +348,17 @@ class Transmitter:
         for link, segments in packer.segments.items():
             link.add_in_flight(segments)
             self._active_links[link] = None
-        if counter == MAX_COUNTER:
-            self._restart_counter()
+        self._advance_counter()
         return transmission
 
-    def _restart_counter(self) -> None:
-        """No key may meet a counter twice, so all keys are replaced."""
-        self._counter = 0
+    def _advance_counter(self) -> None:
+        """No key may meet a counter twice, so all keys are replaced after the last."""
+        self._counter = (self._counter + 1) % MAX_COUNTER
+        if self._counter:
+            return
         for link in self._links:
             link.end_session()
+            link.handshake.discard_candidates()
             link.sent_counter = 0
         for audience in list(self._audience_keys):
             self._replace_key(Audience(audience))
