@@ -25,7 +25,7 @@ class SiteSpec(NamedTuple):
     node_link_count: int = 8
     layout: LayoutName = "grid"
     seed: int = 0
-    shared_transmitter: bool = False
+    shared_transmitter: bool = True
     spread_nodes: bool = False
 
 

@@ -18,7 +18,7 @@ class RadioConfig(Section, frozen=True):
     """
 
     bytes_per_s: Annotated[float, Meta(ge=1, le=1e12)] = 200.0
-    shared_transmitter: bool = False
+    shared_transmitter: bool = True
     loss_fraction: Fraction = 0.02
     mean_burst_s: Annotated[float, Meta(ge=0.01, le=3600)] = 1.0
     duplicate_fraction: Fraction = 0.0
