@@ -31,8 +31,6 @@ MAX_FRAME_BYTES = 255
 COPY_WINDOW_FRAMES = 8
 WINDOW_S = 10.0
 SUSTAINED_WINDOW_S = 60.0
-NODE_TOTAL = "node, all its links"
-DESK_TOTAL = "desk, all its links to a region"
 
 
 @contextmanager
@@ -105,11 +103,10 @@ def measure_transmitters(times_s: np.ndarray, keys: np.ndarray, sizes: np.ndarra
     }
 
 
-def summarize_capture(path: Path, speed: float, shared_transmitter: bool = False) -> dict:
+def summarize_capture(path: Path, speed: float) -> dict:
     """Return the load per kind of link, in site time.
 
-    A link's load is that of the frames that address it. The total of a node, and that of a desk
-    toward one region, must be within the budget only with `shared_transmitter`.
+    A link's load is that of the frames that address it.
     A frame is captured when it has arrived, so a window may hold one frame that began before it.
     """
     times, sources, destinations, sizes, is_copy = read_frames(path)
@@ -121,8 +118,11 @@ def summarize_capture(path: Path, speed: float, shared_transmitter: bool = False
     is_local = sources >> 3 == destinations >> 3
     kinds = {
         "detector, all its links": (from_detector & ~is_copy, sources),
-        NODE_TOTAL: (~(from_detector | from_desk | is_copy), sources),
-        DESK_TOTAL: (from_desk & ~is_copy, sources << 32 | destinations >> 3),
+        "node, all its links": (~(from_detector | from_desk | is_copy), sources),
+        "desk, all its links to a region": (
+            from_desk & ~is_copy,
+            sources << 32 | destinations >> 3,
+        ),
         "node to detector": (~from_detector & to_detector, links),
         "node to node in a region": (is_fusion & is_local, links),
         "node to neighbor region": (is_fusion & ~is_local, links),
@@ -136,8 +136,7 @@ def summarize_capture(path: Path, speed: float, shared_transmitter: bool = False
             means = load.pop("mean_bytes_per_s") / times_s.max()
             for name, percent in (("p50", 50), ("p90", 90), ("max", 100)):
                 load[f"mean_{name}_bytes_per_s"] = round(float(np.percentile(means, percent)), 1)
-    exempt = () if shared_transmitter else (NODE_TOTAL, DESK_TOTAL)
-    peak = max(summary[kind]["peak_10_s_bytes_per_s"] for kind in summary if kind not in exempt)
+    peak = max(load["peak_10_s_bytes_per_s"] for load in summary.values())
     is_within_budget = peak <= LIMIT_BYTES_PER_S + MAX_FRAME_BYTES / WINDOW_S
     return {
         "duration_s": round(float(times_s.max()), 1),
@@ -148,9 +147,7 @@ def summarize_capture(path: Path, speed: float, shared_transmitter: bool = False
     }
 
 
-def run_benchmark(
-    cluster_path: Path, duration_s: float = 60.0, shared_transmitter: bool = False
-) -> None:
+def run_benchmark(cluster_path: Path, duration_s: float = 60.0) -> None:
     """Capture for `duration_s` of site time and print the link loads as JSON."""
     cluster = json.loads(cluster_path.read_text())
     speed = cluster["clock"]["speed"]
@@ -158,7 +155,7 @@ def run_benchmark(
         path = Path(directory) / "cluster.pcap"
         with capture_ports([process["udp_port"] for process in cluster["processes"]], path):
             time.sleep(duration_s / speed)
-        summary = summarize_capture(path, speed, shared_transmitter)
+        summary = summarize_capture(path, speed)
     print(json.dumps(summary, indent=2))
     raise typer.Exit(0 if summary["is_within_budget"] else 1)
 

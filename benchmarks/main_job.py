@@ -33,7 +33,6 @@ from benchmarks.measurement import (
 from benchmarks.workload import WARM_UP_S, build_load, score_decisions, summarize_ages
 from gammamesh.desk.client import DeskClient
 from gammamesh.evaluation.traffic import Traffic
-from gammamesh.importers.config_file import read_config
 from gammamesh.simulator.ground_truth.scenario import Scenario
 from gammamesh.simulator.launched import LaunchedCluster
 from gammamesh.simulator.processes import GAMMAMESH_COMMAND
@@ -99,7 +98,6 @@ def run_cluster(
     *,
     captures: bool,
     kills_leaders: bool,
-    is_shared: bool,
 ) -> dict:
     scenario_path, capture_path = directory / "scenario.json", directory / "cluster.pcap"
     scenario_path.write_bytes(msgspec.json.encode(traffic.extend_scenario(scenario)))
@@ -124,7 +122,7 @@ def run_cluster(
     sent_bytes = sum_sent_bytes(cluster.directory / "logs")
     result["radio_bytes_per_reading"] = round(sent_bytes / reading_count, 1)
     if captures:
-        result["capture"] = summarize_capture(capture_path, cluster.clock.speed, is_shared)
+        result["capture"] = summarize_capture(capture_path, cluster.clock.speed)
     result |= score_decisions(cluster.decisions, scenario, counts, traffic)
     if status:
         result["errors"].append(f"`up` ended with status {status}")
@@ -162,7 +160,6 @@ def run_benchmark(
         duration_s=calibration_s + duration_s,
     )
     load = build_load(base, sources, strength_cps, has_storm=storm, is_working_port=working_port)
-    is_shared = config is not None and read_config(config).radio.shared_transmitter
     options = {"--speed": speed, "--nodes": nodes, "--config": config}
     up_arguments = [item for pair in options.items() if pair[1] is not None for item in pair]
     with tempfile.TemporaryDirectory() as temporary_directory:
@@ -175,7 +172,6 @@ def run_benchmark(
             up_arguments,
             captures=capture,
             kills_leaders=kill,
-            is_shared=is_shared,
         )
     print(json.dumps({"seed": seed, "detector_count": detectors, **result}))
     raise typer.Exit(1 if result["errors"] else 0)

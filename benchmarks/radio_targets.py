@@ -1,11 +1,10 @@
 """Prints the radio's targets beside what simulated sites of 900 detectors achieve.
 
-    python benchmarks/radio_targets.py --shared-transmitter
+    python benchmarks/radio_targets.py
 
 Each trial has nine regions, so 34 trials give 300 samples of a delay. A miss counts as infinite.
 """
 
-import os
 import random
 from functools import partial
 from typing import Annotated
@@ -13,7 +12,6 @@ from typing import Annotated
 import typer
 
 from gammamesh.cli.simulate import map_seeds
-from gammamesh.evaluation.simulation.cluster import SHARED_TRANSMITTER_VARIABLE
 from gammamesh.evaluation.simulation.node_scenarios import run_leader_failure
 from gammamesh.evaluation.simulation.radio_scenarios import DETECTOR_COUNT
 from gammamesh.evaluation.simulation.scenarios import SCENARIOS, summarize_trials
@@ -40,10 +38,8 @@ TARGETS = [
 def run_benchmark(
     trials: Annotated[int, typer.Option(min=1)] = 4,
     first_seed: Annotated[int | None, typer.Option(help="Default: a fresh seed.")] = None,
-    shared_transmitter: bool = False,
     workers: int | None = None,
 ) -> None:
-    os.environ[SHARED_TRANSMITTER_VARIABLE] = str(int(shared_transmitter))
     first_seed = random.randrange(10**9) if first_seed is None else first_seed
     seeds, summaries = range(first_seed, first_seed + trials), {}
     print(f"| Seeds {seeds[0]} to {seeds[-1]} | Measured | Target | Samples |\n|---|---|---|---|")

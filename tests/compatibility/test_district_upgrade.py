@@ -28,19 +28,17 @@ def read_released_site(directory):
     )
 
 
-@pytest.mark.parametrize("is_shared", [False, True])
-def test_each_district_raises_alarms_as_soon_as_it_is_upgraded(tmp_path, monkeypatch, is_shared):
+@pytest.mark.parametrize("is_revised", [False, True])
+def test_each_district_raises_alarms_as_soon_as_it_is_upgraded(tmp_path, monkeypatch, is_revised):
     release = extract_release(tmp_path, "0.4.0")
     topologies = read_master(release / "plan").network.topologies
-    if is_shared:
-        (release / "new.toml").write_text(
-            "radio.shared_transmitter = true\nplanner.max_hop_count = 4"
-        )
+    if is_revised:
+        (release / "new.toml").write_text("planner.max_hop_count = 4")
         run_gammamesh(release, "plan", "site.csv", "plan", "--revise", "--config", "new.toml")
     assert read_master(release / "plan").network.topologies == topologies
     site = read_released_site(release)
     monkeypatch.setattr(cluster_module, "prepare_site", lambda _: site)
-    cluster = cluster_module.Cluster(SiteSpec(shared_transmitter=is_shared), 0, RadioConfig())
+    cluster = cluster_module.Cluster(SiteSpec(), 0, RadioConfig())
     # Stations of different releases refuse each other, so the other district is as good as absent.
     waiting = {*cluster.list_detector_addresses(1), *(node.address for node in cluster.nodes[1])}
     cluster.cut_links(waiting, {*cluster.list_addresses()} - waiting)

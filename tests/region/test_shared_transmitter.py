@@ -14,8 +14,8 @@ from gammamesh.protocol.codec.halo_messages import HaloUpdate, PinCursor
 from gammamesh.region import messages
 from gammamesh.region.halo_journal import HaloJournal
 
-ONE_REGION = SiteSpec(64, seed=100, shared_transmitter=True)
-TWO_REGIONS = SiteSpec(16, 8, 3, node_link_count=1, seed=3, shared_transmitter=True)
+ONE_REGION = SiteSpec(64, seed=100)
+TWO_REGIONS = SiteSpec(16, 8, 3, node_link_count=1, seed=3)
 
 
 def start_cluster(spec):

@@ -9,7 +9,6 @@ from rich.console import Console
 from rich.progress import Progress
 
 from gammamesh.evaluation.simulation.campaign import SeedResult, run_seed
-from gammamesh.evaluation.simulation.cluster import SHARED_TRANSMITTER_VARIABLE
 from gammamesh.evaluation.simulation.measurements import Samples
 from gammamesh.evaluation.simulation.scenarios import SCENARIOS, summarize_trials
 from gammamesh.evaluation.workers import start_workers
@@ -34,9 +33,6 @@ def run_command(
     workers: Annotated[
         int | None, typer.Option(min=1, help="Worker processes. Default: one per CPU.")
     ] = None,
-    shared_transmitter: Annotated[
-        bool, typer.Option("--shared-transmitter", help="Give each fusion node one transmitter.")
-    ] = False,
 ) -> None:
     """Run seeded fault simulations of whole clusters on a virtual clock.
 
@@ -44,8 +40,6 @@ def run_command(
     """
     if scenario is not None and scenario not in SCENARIOS:
         raise InputError(f"--scenario: {scenario!r} is not one of {', '.join(SCENARIOS)}")
-    if shared_transmitter:
-        os.environ[SHARED_TRANSMITTER_VARIABLE] = "1"
     count = seeds or (500 if scenario is None else 20)
     seed_range = range(first_seed, first_seed + count) if seed is None else range(seed, seed + 1)
     if scenario is not None:

@@ -1,8 +1,7 @@
 """Chooses the replica that transmits the halo, so that the leader's radio stays free for the log.
 
 It is the follower of the lowest rank. Only the leader hears all followers, so while that one is
-silent or lags, the leader names another, or itself, in a notice with each entry. A leader
-with a transmitter for each link sends the halo itself, which is a second sooner.
+silent or lags, the leader names another, or itself, in a notice with each entry.
 """
 
 import math
@@ -29,8 +28,6 @@ class HaloRole:
 
     def is_sender(self, now: float) -> bool:
         raft = self._raft
-        if not self._radio.is_shared:
-            return raft.is_caught_up and raft.is_leader
         is_named = self._named_term == raft.term and now < self._named_at + NOTICE_LIFETIME_S
         sender_rank = self._named_rank if is_named else self._get_default_rank()
         return raft.is_caught_up and raft.rank == sender_rank
@@ -44,7 +41,7 @@ class HaloRole:
     def send_notice(self, now: float) -> None:
         """Call on the leader when it sends an entry, whose frame the notice shares."""
         raft, leadership = self._raft, self._raft.leadership
-        if leadership is None or not (raft.is_caught_up and self._radio.is_shared):
+        if leadership is None or not raft.is_caught_up:
             return
         min_index = max(raft.log.commit_index - MAX_LAG_ENTRY_COUNT, 1)
         ranks = [

@@ -49,7 +49,7 @@ class RaftRadio:
             radio.multicast(peers, messages.RAFT + payload, priority, now, reliable=is_reliable)
             if priority is not Priority.CONTROL:
                 continue
-            if radio.is_shared and not raft.is_leader:
+            if not raft.is_leader:
                 radio.request_frame(peers[0], _close_frame, Priority.CONTROL, now)
             if raft.last_position != self._reserved_position:
                 self._reserved_position, has_new_entry = raft.last_position, True

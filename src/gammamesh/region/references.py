@@ -111,7 +111,7 @@ class ReferenceSender:
         if saved_bytes < MIN_SAVED_BYTES or self._requested_share > MAX_REQUESTED_SHARE:
             return None
         self._parity_bytes = max(self._parity_bytes - PARITY_FALL_BYTES, 0)
-        byte_count = min(int(self._parity_bytes), saved_bytes // 2) * self._radio.is_shared
+        byte_count = min(int(self._parity_bytes), saved_bytes // 2)
         if byte_count < MIN_PARITY_BYTES or readings.shape[1] > parity.MAX_READING_COUNT:
             return b"\0" + data[:key_bytes]
         counts = sort_readings(readings)[1]

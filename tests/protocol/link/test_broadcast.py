@@ -23,10 +23,8 @@ LEADER, *FOLLOWERS = (get_replica_address(0, rank) for rank in range(3))
 DESKS = [get_desk_address(index) for index in range(2)]
 HEADS = list(range(8))
 NEIGHBORS = [get_replica_address(region, rank) for region in range(1, 9) for rank in range(3)]
-SHARED = RadioConfig(shared_transmitter=True, loss_fraction=0)
-HARSH = RadioConfig(
-    shared_transmitter=True, loss_fraction=0.1, duplicate_fraction=0.05, reorder_fraction=0.05
-)
+SHARED = RadioConfig(loss_fraction=0)
+HARSH = RadioConfig(loss_fraction=0.1, duplicate_fraction=0.05, reorder_fraction=0.05)
 
 
 def connect_star(peers, config=SHARED, seed=0):
@@ -79,7 +77,7 @@ def test_a_member_that_is_not_addressed_ignores_the_frame():
 
 
 def test_each_addressee_has_its_own_loss():
-    config = RadioConfig(shared_transmitter=True, loss_fraction=0.1)
+    config = RadioConfig(loss_fraction=0.1)
     network, leader, stations = connect_star(FOLLOWERS, config)
     for index in range(3000):
         multicast(network, leader, FOLLOWERS, index.to_bytes(2))
@@ -90,10 +88,9 @@ def test_each_addressee_has_its_own_loss():
 
 
 @pytest.mark.parametrize("seed", range(12))
-@pytest.mark.parametrize("config", [HARSH, RadioConfig(loss_fraction=0.1)], ids=["one", "many"])
-def test_mixed_traffic_is_exact_ordered_and_within_the_budget(config, seed):
+def test_mixed_traffic_is_exact_ordered_and_within_the_budget(seed):
     peers = HEADS[:3] + FOLLOWERS + DESKS + NEIGHBORS[:3]
-    network, leader, stations = connect_star(peers, config, seed)
+    network, leader, stations = connect_star(peers, HARSH, seed)
     random, sent, unreliable = network.random, {peer: [] for peer in peers}, set()
     for index in range(300):
         priority, reliable = Priority(random.randrange(4)), random.random() < 0.5
@@ -117,8 +114,7 @@ def test_mixed_traffic_is_exact_ordered_and_within_the_budget(config, seed):
             assert received == expected or len(station.sessions) > 1
             complete_count += received == expected
     assert complete_count >= 24
-    if config.shared_transmitter:
-        assert_within_budget(network.list_transmissions(LEADER))
+    assert_within_budget(network.list_transmissions(LEADER))
 
 
 def test_a_reliable_multicast_is_sent_once_and_a_dead_peer_costs_little():

@@ -7,7 +7,7 @@ from hypothesis import strategies as st
 
 from gammamesh.model.address import get_replica_address
 from gammamesh.model.config.radio import RadioConfig
-from gammamesh.protocol.codec.frame import ADDRESSES, HANDSHAKE_KINDS, HELLO
+from gammamesh.protocol.codec.frame import HANDSHAKE_KINDS, HELLO
 from gammamesh.protocol.link.port import MAX_FRAME_PAYLOAD_BYTES, Priority
 from tests.protocol.link.network import Network
 
@@ -44,8 +44,8 @@ def test_frame_arrives_after_serialization_and_20_to_50_ms():
         assert 0.52 - 1e-9 <= second.arrival_times[-1] - sent_at <= 0.55 + 1e-9
 
 
-@pytest.mark.parametrize(("sender", "transmitter_count"), [(A, 2), (7, 1)])
-def test_saturated_station_uses_but_never_exceeds_its_budget(sender, transmitter_count):
+@pytest.mark.parametrize("sender", [A, 7])
+def test_saturated_station_uses_but_never_exceeds_its_budget(sender):
     network = Network(HARSH)
     station = network.start_station(sender, B, C)
     for peer in (B, C):
@@ -56,11 +56,8 @@ def test_saturated_station_uses_but_never_exceeds_its_budget(sender, transmitter
             network.send(station, peer, payload, Priority(index % 4), reliable=index % 3 == 0)
         network.run_for(0.2)
     sent = network.list_transmissions(sender)
-    for peer in (B, C):
-        assert_within_budget([item for item in sent if ADDRESSES.unpack_from(item[1])[0] == peer])
-    if transmitter_count == 1:
-        assert_within_budget(sent)
-    assert sum(len(frame) for _, frame in sent) > 0.95 * 200 * 200 * transmitter_count
+    assert_within_budget(sent)
+    assert sum(len(frame) for _, frame in sent) > 0.95 * 200 * 200
 
 
 def test_queue_is_bounded_per_priority():

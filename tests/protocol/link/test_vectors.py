@@ -15,7 +15,7 @@ LINK_KEY, REPLICA = bytes(range(16)), 0x4000_0000
 
 
 def create_radio(address, peers, random_byte):
-    keys, config = dict.fromkeys(peers, LINK_KEY), RadioConfig(shared_transmitter=True)
+    keys, config = dict.fromkeys(peers, LINK_KEY), RadioConfig()
     return Radio(address, keys, config, lambda size: bytes([random_byte]) * size)
 
 

@@ -26,11 +26,9 @@ SITE_ORIGIN_S = 1_800_000_000
 COMMIT_PHASE_S = 0.9
 FRESH_AGE_S = 3
 EXTRA_READINGS_PER_ENTRY = 100
-LOSSLESS = RadioConfig(loss_fraction=0.0, shared_transmitter=True)
-DEFAULT = RadioConfig(shared_transmitter=True)
-HARSH = RadioConfig(
-    loss_fraction=0.1, duplicate_fraction=0.05, reorder_fraction=0.05, shared_transmitter=True
-)
+LOSSLESS = RadioConfig(loss_fraction=0.0)
+DEFAULT = RadioConfig()
+HARSH = RadioConfig(loss_fraction=0.1, duplicate_fraction=0.05, reorder_fraction=0.05)
 
 
 @cache

@@ -36,9 +36,7 @@ def assert_region_keeps_reporting(region):
     assert not region.list_lost_readings()
 
 
-@pytest.mark.parametrize(
-    "config", [RadioConfig(loss_fraction=0.05, shared_transmitter=True), HARSH]
-)
+@pytest.mark.parametrize("config", [RadioConfig(loss_fraction=0.05), HARSH])
 def test_a_lossy_fence_keeps_reporting_after_its_end_replica_dies(config):
     region = start_region(DOUBLE_FENCE, config, is_spread=True)
     stop_end_replica(region)

@@ -1,7 +1,6 @@
 """A whole cluster on a virtual clock. A seed determines every event of a run."""
 
 import itertools
-import os
 import zlib
 from collections import Counter, deque
 from collections.abc import Callable, Iterable
@@ -28,8 +27,6 @@ from gammamesh.simulator.ground_truth.scenario import Scenario
 from gammamesh.simulator.ground_truth.world import World
 
 CAPTURED_FRAME_COUNT = 2000
-SHARED_TRANSMITTER_VARIABLE = "GAMMAMESH_SHARED_TRANSMITTER"
-"""If this environment variable is 1, every simulated site has `[radio] shared_transmitter`."""
 
 
 class Cluster:
@@ -48,11 +45,8 @@ class Cluster:
         radio: RadioConfig | None = None,
         size_limits: SizeLimits = DEFAULT_SIZE_LIMITS,
     ) -> None:
-        if os.environ.get(SHARED_TRANSMITTER_VARIABLE) == "1":
-            spec = spec._replace(shared_transmitter=True)
         site, config, deployment, calibrations = prepare_site(spec)
         if radio is not None:
-            radio = msgspec.structs.replace(radio, shared_transmitter=spec.shared_transmitter)
             config = msgspec.structs.replace(config, radio=radio)
         self.layouts = deployment.layouts
         # A region's monitors share tables while any of them is alive. Without these, the garbage
@@ -177,7 +171,7 @@ class Cluster:
         source = ADDRESSES.unpack_from(frame)[1]
         # The copies of a broadcast frame follow each other, and differ only in their destination.
         if not (is_broadcast(frame) and frame[4:] == self.recent_frames[-1][1][4:]):
-            transmitter = find_transmitter(source, destination, self.environment.config.radio)
+            transmitter = find_transmitter(source, destination)
             self.checker.check_frame((process.name, source, transmitter), len(frame))
             self.sent_bytes[source] += len(frame)
         self.link_bytes[source, destination] += len(frame)

@@ -7,7 +7,6 @@ from typing import NamedTuple
 from gammamesh.engine import calibrate_region
 from gammamesh.model.config import Config
 from gammamesh.model.config.planner import PlannerConfig
-from gammamesh.model.config.radio import RadioConfig
 from gammamesh.model.site import RegionLayout, Site
 from gammamesh.planning.deployment.planner import Deployment, plan_deployment
 from gammamesh.simulator.ground_truth.layouts import generate_site
@@ -25,7 +24,6 @@ class SiteSpec(NamedTuple):
     node_link_count: int = 8
     layout: LayoutName = "grid"
     seed: int = 0
-    shared_transmitter: bool = True
     spread_nodes: bool = False
 
 
@@ -48,7 +46,6 @@ def prepare_site(spec: SiteSpec) -> PreparedSite:
             node_link_count=spec.node_link_count,
             spread_nodes=spec.spread_nodes,
         ),
-        radio=RadioConfig(shared_transmitter=spec.shared_transmitter),
     )
     deployment = plan_deployment(
         site,

@@ -21,6 +21,8 @@ MAGIC = b"GMPL"
 FORMAT_VERSION = 1
 HEADER = struct.Struct("<4sHI")
 """Magic, format version, CRC-32 of the MessagePack payload."""
+RETIRED_KEY = "shared_transmitter"
+"""A `[radio]` key in the files of development versions of 0.5.0."""
 
 Record = TypeVar("Record")
 
@@ -79,9 +81,7 @@ def read_calibration(directory: Path, region: int) -> bytes | None:
 
 
 def encode_record(record: object) -> bytes:
-    payload = msgspec.msgpack.encode(
-        record,
-    )
+    payload = msgspec.msgpack.encode(record)
     return HEADER.pack(MAGIC, FORMAT_VERSION, zlib.crc32(payload)) + payload
 
 
@@ -124,6 +124,15 @@ def read_record(path: Path, record_type: type[Record]) -> Record:
     if zlib.crc32(payload) != checksum:
         raise InputError(f"{path}: checksum mismatch; copy the file again")
     try:
+        if RETIRED_KEY.encode() in data:
+            content = _remove_retired_key(msgspec.msgpack.decode(payload))
+            payload = memoryview(msgspec.msgpack.encode(content))
         return msgspec.msgpack.decode(payload, type=record_type)
     except msgspec.DecodeError as error:
         raise InputError(f"{path}: {error}") from None
+
+
+def _remove_retired_key(content: object) -> object:
+    if not isinstance(content, dict):
+        return content
+    return {key: _remove_retired_key(item) for key, item in content.items() if key != RETIRED_KEY}

@@ -28,14 +28,14 @@ class FramePacker(FrameContents):
     With `can_overrun`, so does a message that cannot be cut, if it is the frame's first.
     """
 
-    __slots__ = ("_counter", "_limit_bytes", "_queue", "can_overrun", "can_split", "is_closed")
+    __slots__ = ("_counter", "_limit_bytes", "_queue", "can_overrun", "is_closed")
 
     def __init__(self, queue: SendQueue, counter: int, limit_bytes: int) -> None:
         FrameContents.__init__(self)
         self._queue = queue
         self._counter = counter
         self._limit_bytes = limit_bytes
-        self.can_split = self.can_overrun = True
+        self.can_overrun = True
         self.is_closed = False
 
     def get_free_bytes(self, links: Links, descriptor: int) -> int:
@@ -89,13 +89,13 @@ class FramePacker(FrameContents):
                 MAX_FRAME_BYTES - PREFIX_BYTES - FrameContents().measure_overhead(links, kind)
             )
             if descriptor == MESSAGE and (size > max_bytes or item.fragment_count):
-                return self.can_split and self._add_fragment(priority, index, free_bytes)
+                return self._add_fragment(priority, index, free_bytes)
             if descriptor != UNNUMBERED:
                 # It cannot be cut, so it gets a frame of its own, at the start of a gap.
                 if self.sections or not self.can_overrun:
                     return False
                 free_bytes = size
-            elif not self.can_split or free_bytes < MIN_SEGMENT_BYTES:
+            elif free_bytes < MIN_SEGMENT_BYTES:
                 return False
         data = self._queue.take_data(priority, index, free_bytes)
         if descriptor == MESSAGE:

@@ -66,14 +66,11 @@ REFUSAL_LIFETIME_S = 60.0
 get_index = attrgetter("index")
 
 
-def find_transmitter(address: int, peer: int, config: RadioConfig) -> int:
+def find_transmitter(address: int, peer: int) -> int:
     """Return which transmitter of the station `address` serves `peer`.
 
-    A detector has one. With `shared_transmitter`, so has a node, and a desk has one for each
-    region; without it, each of their links has its own.
+    A detector or a node has one, and a desk has one for each region.
     """
-    if not (config.shared_transmitter or is_detector(address)):
-        return peer
     return split_replica_address(peer)[0] if is_desk(address) else 0
 
 
@@ -96,7 +93,7 @@ class Radio:
                 f"the limit is {MAX_DETECTOR_LINK_COUNT}"
             )
         self.address = address
-        self.is_shared = config.shared_transmitter or is_detector(address)
+        self._is_desk = is_desk(address)
         self.rejected_frame_count = 0
         self.deadline = INFINITY
         """When `take_frames` next has work, as of its last call."""
@@ -109,8 +106,6 @@ class Radio:
         self.nonce_source = nonce_source
         self._links: dict[int, Link] = {}
         self._transmitters: dict[int, Transmitter] = {}
-        self._transmitters_by_peer: dict[int, Transmitter] = {}
-        self._config = config
         self._refusals: dict[int, tuple[int | None, float]] = {}
         """Each peer's other protocol version, and when it last sent that."""
         self._received_frame_s = 0.0
@@ -170,7 +165,7 @@ class Radio:
             link = self._links.get(peer) or self._create_link(peer)
             if link.is_member and _has_space(link, len(payload), priority, reliable):
                 groups.setdefault((self._get_transmitter(peer), link.audience), []).append(link)
-            elif reliable or link.is_member or len(peers) == 1 or not self.is_shared:
+            elif reliable or link.is_member or len(peers) == 1:
                 is_queued &= self.send(
                     peer, payload, priority, now, reliable=reliable, delay_s=delay_s
                 )
@@ -356,18 +351,11 @@ class Radio:
         self.active_transmitters[transmitter] = None
 
     def _get_transmitter(self, peer: int) -> Transmitter:
-        if transmitter := self._transmitters_by_peer.get(peer):
-            return transmitter
-        key = find_transmitter(self.address, peer, self._config)
+        key = find_transmitter(self.address, peer) if self._is_desk else 0
         if (transmitter := self._transmitters.get(key)) is None:
             transmitter = self._transmitters[key] = Transmitter(
-                self.address,
-                self.bytes_per_s,
-                self.nonce_source,
-                partial(_SuppliedFrame, self),
-                is_shared=self.is_shared,
+                self.address, self.bytes_per_s, self.nonce_source, partial(_SuppliedFrame, self)
             )
-        self._transmitters_by_peer[peer] = transmitter
         return transmitter
 
     def _admit_candidate(self, peer: int, now: float) -> bool:
@@ -375,7 +363,7 @@ class Radio:
             return False
         for expired in self.join_filter.take_expired_candidates(now):
             self._remove_link(expired)
-            del self.link_keys[expired], self._transmitters_by_peer[expired]
+            del self.link_keys[expired]
         if key := self.join_filter.admit_candidate(peer, now):
             self.link_keys[peer] = key
         return key is not None
@@ -410,60 +398,45 @@ def _has_space(link: Link, size: int, priority: int, reliable: bool) -> bool:
 
 
 class _SuppliedFrame:
-    """Implements `FrameBuilder`. Peers on other transmitters get queued copies."""
+    """Implements `FrameBuilder`."""
 
-    __slots__ = ("_now", "_packer", "_priority", "_radio", "_transmitter")
+    __slots__ = ("_now", "_packer", "_radio")
 
-    def __init__(
-        self,
-        radio: Radio,
-        transmitter: Transmitter,
-        packer: FramePacker,
-        priority: Priority,
-        now: float,
-    ) -> None:
+    def __init__(self, radio: Radio, packer: FramePacker, now: float) -> None:
         self._radio = radio
-        self._transmitter = transmitter
         self._packer = packer
-        self._priority = priority
         self._now = now
 
     def get_free_bytes(self, peers: Sequence[int]) -> int:
-        links, others = self._find_links(peers)
-        free_bytes = self._packer.get_free_bytes(links, MESSAGE) if links else 0
-        return free_bytes if links or not others else MAX_FRAME_PAYLOAD_BYTES
+        links = self._find_links(peers)
+        return self._packer.get_free_bytes(links, MESSAGE) if links else 0
 
     def add(self, peers: Sequence[int], payload: bytes) -> bool:
         if not payload:
             raise ValueError("payload is empty")
-        links, others = self._find_links(peers)
-        if links:
-            if len(payload) > self._packer.get_free_bytes(links, MESSAGE):
-                return False
-            self._packer.add_chunk(links, MESSAGE, payload)
-        if others:
-            self._radio.multicast(others, payload, self._priority, self._now)
-        return bool(links or others)
+        links = self._find_links(peers)
+        if not links or len(payload) > self._packer.get_free_bytes(links, MESSAGE):
+            return False
+        self._packer.add_chunk(links, MESSAGE, payload)
+        return True
 
     def close(self) -> None:
         self._packer.is_closed = True
 
-    def _find_links(self, peers: Sequence[int]) -> tuple[Links, list[int]]:
-        """Return the addressees of the section, and the peers on other transmitters."""
-        radio, links, others = self._radio, [], []
+    def _find_links(self, peers: Sequence[int]) -> Links:
+        """Return the addressees of the section."""
+        radio, links = self._radio, []
         for peer in peers:
             link = radio._links.get(peer)
             if link is None or link.keys is None:
                 radio.open_session(peer, self._now)
-            elif radio._transmitters_by_peer[peer] is self._transmitter:
-                links.append(link)
             else:
-                others.append(peer)
+                links.append(link)
         if len(links) > 1:
             if len({link.audience for link in links}) > 1:
                 raise ValueError(f"peers {list(peers)} are of several audiences")
             links = sorted((link for link in links if link.is_member), key=get_index) or links[:1]
-        return tuple(links), others
+        return tuple(links)
 
 
 class Station(Protocol):

@@ -70,8 +70,7 @@ class Request(NamedTuple):
 class Transmitter:
     """`deadline` is a lower bound of when `take_frame` has work, given a free transmitter.
 
-    `create_builder(transmitter, packer, priority, now)` gives a supplier its view of a frame.
-    Without `is_shared`, the transmitter has only one link.
+    `create_builder(packer, now)` gives a supplier its view of a frame.
     """
 
     __slots__ = (
@@ -84,7 +83,6 @@ class Transmitter:
         "_create_builder",
         "_has_deferred_data",
         "_hello_retry_at",
-        "_is_shared",
         "_links",
         "_nonce_source",
         "_reservations",
@@ -102,9 +100,7 @@ class Transmitter:
         address: int,
         bytes_per_s: float,
         nonce_source: Callable[[int], bytes],
-        create_builder: Callable[["Transmitter", FramePacker, Priority, float], FrameBuilder],
-        *,
-        is_shared: bool,
+        create_builder: Callable[[FramePacker, float], FrameBuilder],
     ) -> None:
         self.queue = SendQueue()
         self.requests: dict[Supplier, Request] = {}
@@ -116,7 +112,6 @@ class Transmitter:
         self._bytes_per_s = bytes_per_s
         self._nonce_source = nonce_source
         self._create_builder = create_builder
-        self._is_shared = is_shared
         self._links: list[Link] = []
         """Those that have an index."""
         self._active_links: dict[Link, None] = {}
@@ -227,8 +222,7 @@ class Transmitter:
 
     def _is_rate_limited(self, link: Link) -> bool:
         return (
-            self._is_shared
-            and link.handshake.unanswered_count >= FREE_HELLO_COUNT
+            link.handshake.unanswered_count >= FREE_HELLO_COUNT
             and link.audience != Audience.OWN_REPLICAS
             and is_replica(self._address)
             and not link.handshake.pending_welcome
@@ -285,7 +279,7 @@ class Transmitter:
 
     def _take_data(self, is_urgent: bool, has_bulk: bool, now: float) -> Transmission | None:
         gap_bytes, gap_end = 0, INFINITY
-        if has_bulk and not (is_urgent and self._is_shared):
+        if has_bulk and not is_urgent:
             gap_end = self._find_gap_end()
             gap_bytes = int(min((gap_end - now) * self._bytes_per_s, MAX_FRAME_BYTES))
             if gap_bytes < MIN_BULK_FRAME_BYTES:
@@ -297,10 +291,9 @@ class Transmitter:
                 break
         if not (is_urgent or gap_bytes or due_link):
             return None
-        packer = self._start_frame(MAX_FRAME_BYTES if is_urgent or not gap_bytes else gap_bytes)
+        packer = self._start_frame(gap_bytes or MAX_FRAME_BYTES)
         self._add_messages(packer, URGENT_PRIORITIES, now)
         if gap_bytes:
-            packer.can_split = not is_urgent
             packer.can_overrun = self._was_urgent or gap_end == INFINITY
             self._add_messages(packer, BULK_PRIORITIES, now)
         if due_link and not packer.sections:
@@ -308,7 +301,7 @@ class Transmitter:
         if not packer.sections:
             self._was_urgent &= not gap_bytes
             return None
-        self._was_urgent = is_urgent or not gap_bytes
+        self._was_urgent = not gap_bytes
         if gap_bytes:
             self._share_due_at += SHARE_INTERVAL_S * packer.size / SHARE_FRAME_BYTES
         return self._finish_frame(packer, now)
@@ -322,7 +315,7 @@ class Transmitter:
                 is_ready = request.priority == priority and request.ready_at <= now
                 if is_ready and not packer.is_closed and requests.get(supplier) is request:
                     del requests[supplier]
-                    supplier(self._create_builder(self, packer, request.priority, now), now)
+                    supplier(self._create_builder(packer, now), now)
                     for queued_priority in range(priority + 1) if any(items) else ():
                         packer.add_items(queued_priority)
 
