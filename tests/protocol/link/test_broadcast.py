@@ -237,7 +237,7 @@ def test_a_session_takes_four_frames_and_acknowledgements_share_theirs():
 
 
 def test_tags_of_the_session_before_a_restart_are_not_taken_for_a_guess():
-    network, leader, stations = connect_star(FOLLOWERS)
+    network, leader, _ = connect_star(FOLLOWERS)
     restarted = network.start_station(FOLLOWERS[0], LEADER)
     network.host.is_link_cut = lambda source, _: restarted.sessions and source == FOLLOWERS[0]
     for index in range(20):
