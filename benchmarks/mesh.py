@@ -17,6 +17,7 @@ from unittest import mock
 import numpy as np
 
 from gammamesh.evaluation.simulation.scenarios import summarize_trials
+from gammamesh.model.address import is_detector
 from gammamesh.model.config import Config
 from gammamesh.planning.topology.regions import plan_regions
 from gammamesh.protocol.mesh.detector import DetectorStation
@@ -51,6 +52,10 @@ def start_region(layout, config, seed):
     return region
 
 
+def count_replica_bytes(sent_bytes):
+    return sum(size for address, size in sent_bytes.items() if not is_detector(address))
+
+
 def measure_steady(layout, config, seed, duration_s=120):
     region = start_region(layout, config, seed)
     first_s, sent_bytes, frame_count = (
@@ -66,10 +71,27 @@ def measure_steady(layout, config, seed, duration_s=120):
         "bytes_per_reading": [sent_bytes.total() / reading_count],
         "frames_per_reading": [(region.frame_count - frame_count) / reading_count],
         "busiest_detector_bytes_per_s": [max(map(sent_bytes.get, region.detectors)) / duration_s],
+        "replica_bytes_per_s": [count_replica_bytes(sent_bytes) / duration_s],
         "simulation_us_per_reading": [1e6 * (time.process_time() - started_at) / reading_count],
     }
     region.run_for(60)
     return samples | {"delay_s": region.measure_delays(first_s, first_s + duration_s)}
+
+
+def measure_start(layout, config, seed, duration_s=60):
+    """All stations start at once."""
+    region, started_times_s = Region(LAYOUTS[layout](seed), config, seed), {}
+    for elapsed_s in range(1, duration_s + 1):
+        region.run_for(1)
+        for address, station in region.detectors.items():
+            if station.recorder.is_stamping:
+                started_times_s.setdefault(address, elapsed_s)
+    times_s = [started_times_s.get(address, math.inf) for address in region.detectors]
+    return {
+        "stamping_s": times_s,
+        "all_stamping_s": [max(times_s)],
+        "replica_bytes": [count_replica_bytes(region.sent_bytes)],
+    }
 
 
 def list_connected(region):
@@ -169,6 +191,7 @@ SCENARIOS = {
         f"{name}/{layout}/{loss}": partial(measure, layout, config)
         for name, measure in {
             "steady": measure_steady,
+            "start": measure_start,
             **{f: partial(measure_fault, f) for f in ("replica", "relays", "detectors", "hotspot")},
             "outage": measure_outage,
         }.items()

@@ -52,6 +52,9 @@ class PendingReadings:
     def has_queued_readings(self) -> bool:
         return bool(self._queued_keys or self._queued_backfill)
 
+    def is_held(self, slot: int, time_s: int) -> bool:
+        return slot << TIME_BITS | time_s in self._counts
+
     def add_readings(self, readings: PackedReadings, ledger: Ledger, newest_s: int) -> None:
         """Hold the new ones among `readings`. Those after `newest_s` have a wrong time."""
         keys, counts = ledger.select_awaited(readings, newest_s).tolist()

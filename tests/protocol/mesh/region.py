@@ -7,6 +7,7 @@ from heapq import heappop, heappush
 from random import Random
 
 import numpy as np
+import pytest
 
 from gammamesh.model.address import get_replica_address, is_detector
 from gammamesh.model.config import Config
@@ -29,6 +30,8 @@ EXTRA_READINGS_PER_ENTRY = 100
 LOSSLESS = RadioConfig(loss_fraction=0.0)
 DEFAULT = RadioConfig()
 HARSH = RadioConfig(loss_fraction=0.1, duplicate_fraction=0.05, reorder_fraction=0.05)
+
+both_placements = pytest.mark.parametrize("is_spread", [False, True], ids=["central", "spread"])
 
 
 @cache
@@ -99,11 +102,18 @@ class ReplicaModel:
 
     def __init__(self, region, plan, radio):
         self.radio = radio
-        self.gateway = region.gateway_class(plan, radio, region.ledger, region.now)
+        self.gateway = region.gateway_class(plan, radio, self, region.now)
         self.readings = {}
         self.floors, self.answers = [], []
         self.is_serving, self.is_leader = True, False
+        self.get_head, self.get_holes = region.ledger.get_head, region.ledger.get_holes
         self._region = region
+
+    def is_pending(self, slot, time_s):
+        return (slot, time_s) in self.readings
+
+    def get_time_correction_s(self):
+        return self._region.ledger.get_time_correction_s()
 
     def receive(self, peer, payload, now):
         region = self._region

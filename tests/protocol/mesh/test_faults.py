@@ -8,7 +8,15 @@ import pytest
 from gammamesh.model.address import get_replica_address, is_detector
 from gammamesh.model.reading import LOG_START
 from gammamesh.protocol.mesh import recorder
-from tests.protocol.mesh.region import DEFAULT, HARSH, LOSSLESS, SITE_ORIGIN_S, Region, plan_region
+from tests.protocol.mesh.region import (
+    DEFAULT,
+    HARSH,
+    LOSSLESS,
+    SITE_ORIGIN_S,
+    Region,
+    both_placements,
+    plan_region,
+)
 
 GRID = (10, 10, 39.0)
 SMALL = (6, 6, 60.0)
@@ -16,8 +24,6 @@ SPARSE = (8, 8, 100.0)
 FENCE = (60, 1, 39.0)
 SHORT_FENCE = (44, 1, 39.0)
 """The longest that the planner leaves in one region."""
-
-both_placements = pytest.mark.parametrize("is_spread", [False, True], ids=["central", "spread"])
 
 
 def start_region(shape, config=DEFAULT, seed=0, *, is_spread=False):
@@ -73,9 +79,8 @@ def test_burst_loss_duplicates_and_reordering_lose_nothing(shape, is_spread):
     assert get_quantile(region.measure_delays(30, 90), 0.9) < 6
 
 
-@pytest.mark.parametrize(
-    "fault, is_spread", [*product(["replica", "detectors"], [False, True]), ("relays", True)]
-)
+@both_placements
+@pytest.mark.parametrize("fault", ["replica", "detectors", "relays"])
 def test_survivors_reroute_within_15_s_and_return_later(fault, is_spread):
     region = start_region(GRID, is_spread=is_spread)
     rank = 0 if is_spread else 2
@@ -108,9 +113,11 @@ def test_spare_heads_take_over_from_dead_ones(dead_count):
     heads = [key for key, plan in region.detector_plans.items() if plan.depth == 1]
     for address in region.random.sample(heads, dead_count):
         region.stop_detector(address)
-    region.run_for(20)
+    region.run_for(15)
     assert not region.list_unrouted()
-    region.run_for(70)
+    region.run_for(15)
+    assert get_quantile(region.measure_delays(30, 45), 0.99) < 15
+    region.run_for(60)
     assert get_quantile(region.measure_delays(90, 110), 0.95) < 4
     region.drain()
     assert not list_lost_by_survivors(region)

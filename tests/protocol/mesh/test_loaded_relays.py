@@ -14,7 +14,7 @@ from gammamesh.planning.topology.regions import plan_regions
 from gammamesh.protocol.codec.mesh_uplink import Batch, decode_batch, encode_batch
 from gammamesh.protocol.mesh.queues import ReadingQueue
 from tests.planning.sites import build_lattice, build_site
-from tests.protocol.mesh.region import HARSH, Region, plan_points
+from tests.protocol.mesh.region import HARSH, Region, both_placements, plan_points
 from tests.protocol.mesh.test_faults import FENCE, start_region
 
 DOUBLE_FENCE = (50, 2, 39.0)
@@ -54,8 +54,9 @@ def test_a_lossy_4_km_fence_keeps_reporting_after_a_replica_dies(rank):
     assert_region_keeps_reporting(region)
 
 
-def test_late_readings_of_the_largest_counts_block_no_relay():
-    region = start_region(FENCE, HARSH, is_spread=True)
+@both_placements
+def test_late_readings_of_the_largest_counts_block_no_relay(is_spread):
+    region = start_region(FENCE, HARSH, is_spread=is_spread)
     region.rates_cps.update({key: 0.9 * MAX_COUNT for key in region.detectors if key % 3 == 0})
     stop_end_replica(region)
     region.run_for(30)

@@ -17,7 +17,13 @@ from gammamesh.protocol.mesh.clock import MAX_BEACON_DELAY_S, MAX_CLOCK_ERROR_S,
 from gammamesh.protocol.mesh.queues import SendHistory, SentBatch
 from gammamesh.protocol.mesh.recorder import Recorder
 from gammamesh.protocol.mesh.tags import Tagger
-from tests.protocol.mesh.region import HARSH, LOSSLESS, SITE_ORIGIN_S, Region, plan_region
+from tests.protocol.mesh.region import (
+    HARSH,
+    LOSSLESS,
+    SITE_ORIGIN_S,
+    Region,
+    plan_region,
+)
 
 
 def start_recorder(count_times, *, head_s=-1):
@@ -117,8 +123,8 @@ def test_an_overdue_nack_does_not_cover_a_batch_that_is_still_under_way():
 def test_a_status_without_a_nonce_does_not_cancel_the_answer_to_one():
     schedule = AckSchedule()
     assert schedule.take_slots({7}, 0, 1.0, 0.0) == {7: 0}
-    schedule.record_idle(7, 9)
-    schedule.record_idle(7)
+    schedule.record_idle(7, 0.5, 9)
+    schedule.record_idle(7, 0.7)
     assert schedule.take_slots({7}, 0, 0.0, 1.0) == {7: 9}
 
 
@@ -160,8 +166,10 @@ def test_gateway_drops_future_seconds_and_foreign_slots():
     assert gateway.receive(peer, message, 0.0, time_s)[:2] == ([], [])
 
 
-def test_second_is_complete_once_every_live_link_has_reported():
-    region = Region(plan_region(6, 6, 60.0, is_spread=True), LOSSLESS)
+@pytest.mark.parametrize("spacing_m, is_spread", [(50.0, False), (60.0, True)])
+def test_second_is_complete_once_every_live_link_has_reported(spacing_m, is_spread):
+    region = Region(plan_region(6, 6, spacing_m, is_spread=is_spread), LOSSLESS)
+    assert max(plan.depth for plan in region.detector_plans.values()) == 2
     region.run_for(20)
     gateway = region.replicas[0].gateway
     assert not gateway.is_second_complete(SITE_ORIGIN_S + 19)

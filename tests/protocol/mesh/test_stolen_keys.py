@@ -15,7 +15,7 @@ from gammamesh.protocol.mesh.authenticator import FORGERY_TIMEOUT_S, RegionAuthe
 from gammamesh.protocol.mesh.beacon_filter import BeaconFilter
 from gammamesh.protocol.mesh.tags import derive_detector_key
 from tests.protocol.mesh import forgers
-from tests.protocol.mesh.region import LOSSLESS, SITE_ORIGIN_S, Region, plan_region
+from tests.protocol.mesh.region import LOSSLESS, SITE_ORIGIN_S, Region, both_placements, plan_region
 from tests.protocol.mesh.test_parts import start_recorder
 
 
@@ -44,9 +44,10 @@ def test_counts_without_tags_read_as_a_silent_detector():
     assert region.list_forging_slots() == []
 
 
+@both_placements
 @pytest.mark.parametrize("tags", [(0,), (1,), range(1, 16)])
-def test_injected_counts_displace_no_true_count(tags):
-    region, relay, child = forgers.start_region(forgers.CountInjector, is_spread=True)
+def test_injected_counts_displace_no_true_count(tags, is_spread):
+    region, relay, child = forgers.start_region(forgers.CountInjector, is_spread=is_spread)
     region.detectors[child].target_slot, region.detectors[child].tags = relay, tags
     region.run_for(60)
     assert region.list_forging_slots() == ([relay] if any(tags) else [])

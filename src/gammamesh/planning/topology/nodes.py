@@ -3,6 +3,8 @@
 `costs` is that of `RangeGraph`. journal/central-nodes.md compares the two placements.
 """
 
+from collections.abc import Collection
+
 import numpy as np
 from numpy.typing import NDArray
 from scipy.spatial.distance import cdist
@@ -27,20 +29,27 @@ def add_heads(
     costs: Matrix, in_range: NDArray[np.bool_], roots: list[list[int]], config: PlannerConfig
 ) -> None:
     """Extend `roots`, each node's linked detectors. `in_range` has a row for each node."""
-    add = _add_shared_heads if _has_shared_heads(config) else _add_own_heads
-    add(costs, in_range, roots, config.node_link_count)
+    if _has_shared_heads(config):
+        _add_shared_heads(costs, in_range, roots, config.node_link_count)
+    else:
+        _add_own_heads(costs, in_range, roots, config.node_link_count)
 
 
 def add_spare_heads(
-    costs: Matrix, in_range: NDArray[np.bool_], linked: list[list[int]], config: PlannerConfig
+    costs: Matrix,
+    in_range: NDArray[np.bool_],
+    roots: list[list[int]],
+    linked: list[list[int]],
+    config: PlannerConfig,
 ) -> None:
     """Extend `linked`, each node's heads and spares, to twice `node_link_count`.
 
-    A spare is in range of all nodes. It is a head only while its planned relay is dead or busy.
+    A spare is in range of all nodes. It is a head only while its planned relay is dead or busy, or
+    it has several children. The spares cover the region without the heads in `roots`.
     """
     if _has_shared_heads(config):
         is_common = np.broadcast_to(in_range.all(axis=0), in_range.shape)
-        _add_shared_heads(costs, is_common, linked, 2 * config.node_link_count)
+        _add_shared_heads(costs, is_common, linked, 2 * config.node_link_count, set().union(*roots))
 
 
 def _has_shared_heads(config: PlannerConfig) -> bool:
@@ -75,9 +84,13 @@ def _place_spread_nodes(costs: Matrix, node_count: int) -> list[int]:
 
 
 def _add_shared_heads(
-    costs: Matrix, in_range: NDArray[np.bool_], roots: list[list[int]], link_count: int
+    costs: Matrix,
+    in_range: NDArray[np.bool_],
+    roots: list[list[int]],
+    link_count: int,
+    ignored: Collection[int] = (),
 ) -> None:
-    """Extend each node's linked detectors by greedy facility location.
+    """Extend each node's linked detectors by facility location, as if those `ignored` were dead.
 
     Each step takes a detector that the most nodes with a free link can hear, and links it to all of
     them, because what the leader hears itself no follower has to forward.
@@ -85,7 +98,8 @@ def _add_shared_heads(
     is_linked = np.zeros_like(in_range)
     for rank, linked in enumerate(roots):
         is_linked[rank, linked] = True
-    nearest_costs = costs[is_linked.any(axis=0)].min(axis=0, initial=costs.max())
+    facilities = sorted(set().union(*roots).difference(ignored))
+    nearest_costs = costs[facilities].min(axis=0, initial=costs.max())
     while True:
         is_possible = in_range & ~is_linked & (is_linked.sum(axis=1) < link_count)[:, None]
         node_counts = is_possible.sum(axis=0)

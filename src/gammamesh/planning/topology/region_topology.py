@@ -3,7 +3,7 @@
 Detectors are numbered from 0 here, and the fusion node of rank r is `~r` (-1, -2, ...).
 """
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 from typing import NamedTuple
 
@@ -21,6 +21,7 @@ MAX_LINK_COUNT = 16
 MAX_RELAY_LINK_COUNT = 24
 """Applies instead to the links that give a deeper detector a choice of relays."""
 UPLINK_CHOICE_COUNT = 3
+SPARE_CHOICE_COUNT, MAX_SPARE_LOAD = 2, 16
 MAX_BALANCED_SLOT_COUNT = 15
 """A head with more detectors behind it gives some to other heads, where the ranges allow."""
 EDGE_NEIGHBOR_COUNT = 20
@@ -79,7 +80,7 @@ def complete_topology(
     linked = [
         list(dict.fromkeys(heads + others)) for heads, others in zip(roots, linked, strict=True)
     ]
-    add_spare_heads(graph.costs, in_range, linked, config)
+    add_spare_heads(graph.costs, in_range, roots, linked, config)
     return Topology(
         existing.node_positions, _link_detectors(graph, roots, linked, existing.parents)
     )
@@ -190,8 +191,8 @@ def _link_detectors(
 ) -> list[list[int]]:
     """Return each detector's ranked links.
 
-    They are its tree edge, its `existing` links, its other links in `node_links`, its edge in
-    the tree that replaces a failed node's, and backups.
+    They are its tree edge, its `existing` links, its other links in `node_links`, its spares, its
+    edge in the tree that replaces a failed node's, and backups.
     """
     links = [set(peers) for peers in existing]
     uplinks: list[list[int]] = [[] for _ in existing]
@@ -211,6 +212,8 @@ def _link_detectors(
     for rank, linked in reversed(list(enumerate(node_links))):
         for root in linked:
             add_uplink(root, ~rank)
+    for detector, spare in () if any(existing) else _assign_spares(graph, tree, node_links):
+        add_uplink(detector, spare)
     for failed in range(len(roots)):
         depths = [
             0 if rank == failed else depth
@@ -226,6 +229,27 @@ def _link_detectors(
         list(dict.fromkeys(peers + _rank_backups(tree, detector, links[detector])))
         for detector, peers in enumerate(uplinks)
     ]
+
+
+def _assign_spares(
+    graph: RangeGraph, tree: Tree, node_links: list[list[int]]
+) -> Iterator[tuple[int, int]]:
+    """Yield (detector, spare): the first backups of each child of a head.
+
+    A spare has the air time for a dead head's children, which the other heads lack.
+    """
+    loads = {spare: 0 for linked in node_links for spare in linked if tree.depths[spare] > 1}
+    choices = {
+        detector: [peer for peer in graph.neighbors[detector] if peer in loads]
+        for detector, depth in enumerate(tree.depths)
+        if depth == 2 and detector not in loads
+    }
+    for _ in range(SPARE_CHOICE_COUNT):
+        for detector, spares in sorted(choices.items(), key=lambda item: len(item[1])):
+            if spares and loads[spare := min(spares, key=loads.__getitem__)] < MAX_SPARE_LOAD:
+                spares.remove(spare)
+                loads[spare] += 1
+                yield detector, spare
 
 
 def _add_backup_links(graph: RangeGraph, tree: Tree, links: list[set[int]]) -> None:

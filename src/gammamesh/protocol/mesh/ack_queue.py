@@ -42,6 +42,9 @@ class AckQueue:
             kept, expiry = slot_ack, now + ENTRY_LIFETIME_S
         self.entries[slot_ack.slot] = kept._replace(requests=requests), expiry
 
+    def list_proven_slots(self) -> list[int]:
+        return [slot for slot, (slot_ack, _) in self.entries.items() if slot_ack.proof]
+
     def restore_entries(self, slots: Collection[int], now: float) -> None:
         """Hold the entries of `slots` again that have just been sent, since their ACK was lost."""
         for slot in self._sent.keys() & slots:

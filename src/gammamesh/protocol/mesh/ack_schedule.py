@@ -6,6 +6,8 @@ from collections.abc import Iterable
 MIN_PERIODIC_COUNT = 8
 MAX_CYCLE_ACK_COUNT = 6
 """Every slot is confirmed within this many periodic acknowledgements."""
+ABSENCE_TIMEOUT_S = 20.0
+"""A slot that a burst of loss hides keeps its turn, unless its confirmation is this old."""
 FOLLOW_UP_S = 2.5
 """Time for a slot's newest readings to commit."""
 MIN_IDLE_INTERVAL_S = 5.0
@@ -30,16 +32,19 @@ class AckSchedule:
         """The slots that do not wait for their turn."""
         self._nonces: dict[int, int] = {}
 
-    def record_idle(self, slot: int, nonce: int = 0) -> None:
+    def is_unconfirmed(self, slot: int) -> bool:
+        return slot not in self._confirmed_times
+
+    def record_idle(self, slot: int, now: float, nonce: int = 0) -> None:
         """Note that `slot` waits for an entry, which has to answer `nonce` unless that is 0."""
         if nonce:
             self._nonces[slot] = nonce
-        due_at = self._confirmed_times.get(slot, -math.inf) + MIN_IDLE_INTERVAL_S
-        self._due_times[slot] = -math.inf if slot in self._nonces else due_at
+        if nonce or now >= self._confirmed_times.get(slot, -math.inf) + MIN_IDLE_INTERVAL_S:
+            self._due_times[slot] = now
 
     def record_recovery(self, slots: Iterable[int], now: float) -> None:
-        """Confirm `slots` soon, which have changed their route or are delivering a backlog."""
-        for slot in slots:
+        """Confirm `slots` soon, which have changed their route."""
+        for slot in filter(self.is_unconfirmed, slots):
             self._due_times.setdefault(slot, now + FOLLOW_UP_S)
 
     def take_slots(
@@ -57,7 +62,9 @@ class AckSchedule:
             count, self._credit = divmod(self._credit + share * len(slots) + 1e-9, 1)
             oldest_first = sorted(slots, key=lambda slot: (times.get(slot, -math.inf), slot))
             due_slots.update(oldest_first[: int(count)])
-        self._confirmed_times = {slot: times[slot] for slot in slots & times.keys()}
+        self._confirmed_times = {
+            slot: at for slot, at in times.items() if slot in slots or now < at + ABSENCE_TIMEOUT_S
+        }
         self._confirmed_times |= dict.fromkeys(due_slots, now)
         self._due_times = {
             slot: at for slot, at in self._due_times.items() if at > now and slot in slots

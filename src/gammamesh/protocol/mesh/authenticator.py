@@ -60,10 +60,10 @@ class RegionAuthenticator:
         return now < self._forgery_timeouts.get(peer, -math.inf)
 
     def get_untrusted_time_s(self, peer: int, slot: int, time_s: int, now: float) -> int:
-        """Return the last second before `time_s` whose count only a run can deliver, or -1."""
+        """Return the last second through `time_s` whose count only a run can deliver, or -1."""
         if self.is_forging(peer, now):
-            return time_s - 1
-        return min(self._ambiguous_times_s.get((peer, slot), -1), time_s - 1)
+            return time_s
+        return min(self._ambiguous_times_s.get((peer, slot), -1), time_s)
 
     def list_forging_slots(self, now: float) -> list[int]:
         """Return the slots of the linked detectors through which forgeries have lately arrived."""

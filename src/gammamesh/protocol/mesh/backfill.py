@@ -26,6 +26,8 @@ MAX_MERGED_GAP_S = 10
 RECENT_S = 90
 MIN_TIMEOUT_S = 5.0
 MAX_TIMEOUT_S = 20.0
+FIRST_RUN_TIMEOUT_S = 10.0
+"""A detector that starts to stamp sends its held counts within this time, without a request."""
 COMMIT_TIMEOUT_S = 45.0
 """Received readings are requested again if the log still lacks them after this long."""
 
@@ -51,6 +53,7 @@ class _SlotState:
 
     requested_count: int = 0
     timeout_at: float = -math.inf
+    first_run_due_at: float = -math.inf
     unanswered_since: float = math.inf
     round_trip_s: float = 0.0
     received: list[tuple[Interval, float]] = field(default_factory=list)
@@ -69,6 +72,9 @@ class BackfillScheduler:
             elapsed_s = now - self._credited_at
             self._credit = min(self._credit + READINGS_PER_S * elapsed_s, MAX_CREDIT)
         self._credited_at = now
+
+    def await_first_run(self, slot: int, now: float) -> None:
+        self._slots[slot].first_run_due_at = now + FIRST_RUN_TIMEOUT_S
 
     def record_answer(self, slot: int, first_s: int, last_s: int, now: float) -> None:
         """Note that these seconds have arrived, or were declared lost, and await their commit."""
@@ -91,6 +97,8 @@ class BackfillScheduler:
         for link, missing in enumerate(missing_by_link):
             for slot, intervals in missing.items():
                 state = self._slots[slot]
+                if now < state.first_run_due_at:
+                    continue
                 if now < state.timeout_at:
                     windows[link] -= state.requested_count
                     continue

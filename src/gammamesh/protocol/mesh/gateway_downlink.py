@@ -18,7 +18,7 @@ from gammamesh.protocol.link.port import FrameBuilder, Priority, Radio
 from gammamesh.protocol.mesh.ack_queue import AckQueue
 from gammamesh.protocol.mesh.ack_schedule import AckSchedule, compute_periodic_share
 from gammamesh.protocol.mesh.authenticator import RegionAuthenticator
-from gammamesh.protocol.mesh.backfill import BackfillScheduler
+from gammamesh.protocol.mesh.backfill import COMMIT_TIMEOUT_S, BackfillScheduler
 from gammamesh.protocol.mesh.child import ChildLink
 from gammamesh.protocol.mesh.router import ACK_PERIOD_S
 
@@ -29,7 +29,11 @@ MIN_ENTRY_INTERVAL_S = 0.8
 RIDE_WAIT_S = 0.4
 MAX_ACK_BYTES = 160
 """With the intervals, it leaves the replica air time for consensus while a whole region starts."""
-HOP_RECOVERY_S = 4
+MIN_REMAINDER_COUNT = 6
+"""Fewer entries than this take less than a frame's headers, and wait for the next ACK."""
+REQUEST_DELAY_S = 2
+"""A request also covers the seconds that end while it is on its way to the detector."""
+HOP_RECOVERY_S = 6
 """Newer holes are left to the hops' own recovery."""
 
 
@@ -41,6 +45,9 @@ class AcknowledgementSource(Protocol):
 
     def get_holes(self, slot: int) -> Sequence[Interval]:
         """Return the inclusive ranges below the head that are still awaited, oldest first."""
+
+    def is_pending(self, slot: int, time_s: int) -> bool:
+        """Return whether this replica holds that reading, which has not committed yet."""
 
     def get_time_correction_s(self) -> int:
         """Return log time less site time."""
@@ -158,7 +165,8 @@ class GatewayDownlink:
             self._add_ack(frame, addressed, header, now)
         if children:
             self.schedule_period()
-        if any(self.queue.entries.keys() & link.active_slots for link in children):
+        held = self.queue.entries.keys()
+        if sum(len(held & link.active_slots) for link in children) >= MIN_REMAINDER_COUNT:
             self.schedule_remainder(now)
         self.request_frame(now)
 
@@ -216,8 +224,10 @@ class GatewayDownlink:
         self._has_news, ledger, time_s = False, self._ledger, int(now + state.offset_s)
         rosters = {link: link.active_slots & self._own_slots for link in links}
         share = is_periodic * compute_periodic_share(sum(map(len, rosters.values())))
-        nonces: dict[int, int] = {}
+        # A held proof is renewed, since one of an earlier commit would take 8 B more.
+        proven_slots, nonces = self.queue.list_proven_slots(), dict[int, int]()
         for link, slots in rosters.items():
+            nonces |= dict.fromkeys(slots.intersection(proven_slots) - nonces.keys(), 0)
             due = link.ack_schedule.take_slots(slots, header.time_correction_s, share, now)
             nonces |= {slot: nonce or nonces.get(slot, 0) for slot, nonce in due.items()}
         missing = [
@@ -233,17 +243,29 @@ class GatewayDownlink:
                 slot_ack = self.authenticator.add_proof(slot_ack, header, nonces[slot])
             self.queue.add_entry(slot_ack, now)
 
+    def _list_expected(self, slot: int, holes: Sequence[Interval], time_s: int) -> list[Interval]:
+        """Return the seconds that are likely to commit without a request."""
+        oldest_s, newest_s = time_s - int(COMMIT_TIMEOUT_S), time_s - HOP_RECOVERY_S
+        pending = [
+            (second, second)
+            for first_s, last_s in holes
+            for second in range(max(first_s, oldest_s), min(last_s + 1, newest_s))
+            if self._ledger.is_pending(slot, second)
+        ]
+        return [*pending, (newest_s, MAX_TIME_S)]
+
     def _list_missing(
         self, peer: int, slots: set[int], time_s: int, now: float
     ) -> dict[int, list[Interval]]:
         missing = {
-            slot: subtract_intervals(holes, [(time_s - HOP_RECOVERY_S, MAX_TIME_S)])
+            slot: subtract_intervals(holes, self._list_expected(slot, holes, time_s))
             for slot in sorted(slots)
             if (holes := self._ledger.get_holes(slot))
         }
+        newest_s = time_s + REQUEST_DELAY_S
         for slot in slots:
             # Only runs, whose tags cannot be guessed, deliver these counts.
-            last_s = self.authenticator.get_untrusted_time_s(peer, slot, time_s, now)
+            last_s = self.authenticator.get_untrusted_time_s(peer, slot, newest_s, now)
             if last_s >= 0 and (head_s := self._ledger.get_head(slot)) < last_s:
                 missing.setdefault(slot, []).append((head_s + 1, last_s))
         return missing

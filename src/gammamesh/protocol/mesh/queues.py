@@ -72,28 +72,32 @@ class ReadingQueue:
             self.readings = dict.fromkeys(islice(self.readings, excess_count, None))
 
     def take_readings(
-        self, encode: Callable[[Sequence[CodedReading]], bytes], max_size: float
+        self,
+        encode: Callable[[Sequence[CodedReading]], bytes],
+        max_size: float,
+        max_count_per_slot: int = MAX_BATCH_COUNT,
     ) -> tuple[Sequence[CodedReading], bytes]:
         """Take the readings whose code fits in `max_size` bytes, and return them with it."""
-        if len(self.readings) <= MAX_BATCH_COUNT:
+        if len(self.readings) <= max_count_per_slot:
             readings = sorted(self.readings)
             if len(data := encode(readings)) <= max_size:
                 self.readings = {}
                 return readings, data
-        readings = self._sort_by_priority()[:MAX_BATCH_COUNT]
+        readings = self._sort_by_priority(max_count_per_slot)[:MAX_BATCH_COUNT]
         count, data = encode_prefix(readings, lambda part: encode(sorted(part)), max_size)
         for reading in readings[:count]:
             del self.readings[reading]
         return readings[:count], data
 
-    def _sort_by_priority(self) -> list[CodedReading]:
+    def _sort_by_priority(self, max_count_per_slot: int) -> list[CodedReading]:
         """Slots take turns, each with its newest reading, so that an overload silences none."""
         slot_counts: Counter[int] = Counter()
         ranks = dict.fromkeys(reversed(self.readings), 0)
         for reading in ranks:
             slot_counts[reading[0]] += 1
             ranks[reading] = slot_counts[reading[0]]
-        return sorted(ranks, key=ranks.__getitem__)
+        allowed = [reading for reading, rank in ranks.items() if rank <= max_count_per_slot]
+        return sorted(allowed, key=ranks.__getitem__)
 
 
 class SentBatch(NamedTuple):

@@ -16,23 +16,31 @@ from gammamesh.protocol.codec.mesh_control import NO_EPOCH, NO_ROUTE, TICKS_PER_
 
 ACK_PERIOD_S = 3.0
 DIRECT_TIMEOUT_S = ACK_PERIOD_S + 1.0
+MIN_REDUNDANT_REPLICA_COUNT = 3
+"""A batch that goes to this many replicas nearly always reaches one, even if the parent is dead."""
+REDUNDANT_TIMEOUT_S = DIRECT_TIMEOUT_S + ACK_PERIOD_S
+"""Replaces `DIRECT_TIMEOUT_S` for such a head, so that one lost ACK costs its parent no frame."""
 ACK_REQUEST_S = ACK_PERIOD_S + 0.7
-"""From then on, a detector's batches ask the relay for an acknowledgement, which costs no frame."""
+"""From then on, a detector's batches ask its parent for the lost ACK, which costs no frame."""
 RELAYED_TIMEOUT_S = ACK_REQUEST_S + 1.5
 EPOCH_TIMEOUT_S = 20.0
 STARTUP_PREFERENCE_S = 6.0
-STARTUP_ANSWER_S = 12.0
-"""A relay whose children all start at once needs this long for their handshakes."""
+STARTUP_ANSWER_S = 25.0
+"""A region that starts at once needs this long for its handshakes and its first election."""
 SEARCH_DELAY_S = 0.5
 """Time for a silent parent to answer a probe."""
 LOCAL_REPAIR_S = 1.2
 """Time for a search to succeed before the children are told to search too."""
 FAST_SEARCH_S = 10.0
 FAST_INTERVAL_S = 0.5
+REPLICA_ANSWER_S = 1.0
+"""A replica collects the solicitations of several heads for one answer."""
 SLOW_INTERVAL_S = 2.0
 MIN_IMPROVEMENT_INTERVAL_S = 4.0
 MAX_IMPROVEMENT_INTERVAL_S = 20.0
 AGE_MARGIN_S = 10.0
+MIN_HEAD_SLOT_COUNT = 4
+STANDBY_PEER_COUNT = 2
 
 
 class Router:
@@ -41,17 +49,20 @@ class Router:
     `parent` is the planned one until `is_attached`. From `lost_at` on, the detector tells its
     children that it has no route. From `ack_overdue_at` on, it has missed an acknowledgement.
     `is_congested` says that a relay on its route is overloaded. `replicas` are those
-    that it has a link to.
+    that it has a link to. A search begins with the `standby_peers`.
     """
 
     def __init__(self, plan: DetectorPlan, now: float) -> None:
         self.parent = plan.parents[0]
         self.is_attached = False
         self.epoch = NO_EPOCH
-        self.hop_count = NO_ROUTE
-        self.is_serving = self.is_congested = self._is_parent_leader = False
+        self.hop_count = self._min_hop_count = NO_ROUTE
+        self.is_serving = self.is_congested = self._is_parent_leader = self._is_loaded = False
         self.deadline = self.lost_at = self.ack_overdue_at = now
         self.replicas = tuple(peer for peer in plan.parents if not is_detector(peer))
+        self.standby_peers = self.replicas or plan.parents[1 : 1 + STANDBY_PEER_COUNT]
+        is_redundant = len(self.replicas) >= MIN_REDUNDANT_REPLICA_COUNT
+        self._replica_timeout_s = REDUNDANT_TIMEOUT_S if is_redundant else DIRECT_TIMEOUT_S
         self._ranks = {peer: rank for rank, peer in enumerate(plan.parents)}
         self._planned_parent = plan.parents[0]
         self._planned_depth = plan.depth
@@ -64,6 +75,9 @@ class Router:
     def has_route(self, now: float) -> bool:
         return now < self._expires_at
 
+    def has_relayed_route(self, now: float) -> bool:
+        return self.has_route(now) and is_detector(self.parent)
+
     def handle_ack(self, peer: int, ack: Ack, now: float) -> bool:
         """Return whether `ack` brings a new epoch, with `peer` as the parent from now on."""
         if peer not in self._ranks:
@@ -71,8 +85,7 @@ class Router:
         is_renewal = ack.hop_count != NO_ROUTE and self._is_feasible(ack, now)
         if peer != self.parent or not self.is_attached:
             # Without a route, the same epoch may depend on the station that has just failed.
-            is_shortcut = ack.epoch == self.epoch and ack.hop_count < self.hop_count
-            is_renewal |= is_shortcut and self.has_route(now)
+            is_renewal |= self._is_feasible_in_epoch(peer, ack) and self.has_route(now)
             if not (is_renewal and self._is_better_parent(peer, ack, now)):
                 return False
             self.parent, self.is_attached, self._improve_at = peer, True, math.inf
@@ -80,10 +93,12 @@ class Router:
         self.is_congested = ack.is_busy and is_detector(peer)
         self._is_parent_leader = ack.is_busy and not is_detector(peer)
         self.ack_overdue_at = now + ACK_REQUEST_S
-        self._probe_at = now + (RELAYED_TIMEOUT_S if is_detector(peer) else DIRECT_TIMEOUT_S)
+        self._probe_at = now + (RELAYED_TIMEOUT_S if is_detector(peer) else self._replica_timeout_s)
         if is_renewal:
-            self.epoch, self.renewed_at = ack.epoch, now
             self.hop_count = min(ack.hop_count + 1, NO_ROUTE - 1)
+            if ack.epoch != self.epoch or self.hop_count < self._min_hop_count:
+                self._min_hop_count = self.hop_count
+            self.epoch, self.renewed_at = ack.epoch, now
             self.is_serving = ack.is_serving
         if ack.hop_count == NO_ROUTE:
             self.expire_route(now)
@@ -92,9 +107,20 @@ class Router:
         self.deadline = min(self._probe_at, self._search_at, self._improve_at)
         return is_renewal
 
-    def await_planned_parent(self, now: float) -> None:
-        """Postpone the first search, because the planned parent has begun a session."""
-        self._search_at = max(self._search_at, now + STARTUP_ANSWER_S)
+    def handle_session(self, peer: int, now: float) -> None:
+        """A planned parent that begins a session is alive, and is likely to have a route soon."""
+        if peer == self._planned_parent and not self.is_attached:
+            self._search_at = max(self._search_at, now + STARTUP_ANSWER_S)
+        elif peer == self._planned_parent != self.parent:
+            self._improvement_interval_s = MIN_IMPROVEMENT_INTERVAL_S
+            self._improve_at = min(self._improve_at, now + MIN_IMPROVEMENT_INTERVAL_S)
+            self.deadline = min(self.deadline, self._improve_at)
+
+    def set_load(self, slot_count: int, now: float) -> None:
+        """A spare with `MIN_HEAD_SLOT_COUNT` slots behind it relieves its head of them."""
+        was_loaded, self._is_loaded = self._is_loaded, slot_count >= MIN_HEAD_SLOT_COUNT
+        if self._is_loaded and not was_loaded and self._prefers_replica():
+            self._improve_at = self.deadline = now
 
     def expire_route(self, now: float) -> None:
         """Start to search now, because the parent has restarted or lost its own route."""
@@ -117,7 +143,8 @@ class Router:
             self._probe_at = now + (FAST_INTERVAL_S if is_first_probe else SLOW_INTERVAL_S)
         if now >= self._search_at:
             peers.append(self._take_candidate(current))
-            self._search_at = now + (FAST_INTERVAL_S if is_urgent else SLOW_INTERVAL_S)
+            interval_s = FAST_INTERVAL_S if is_detector(peers[-1]) else REPLICA_ANSWER_S
+            self._search_at = now + (interval_s if is_urgent else SLOW_INTERVAL_S)
         if now >= self._improve_at:
             if current != self._planned_parent:
                 peers.append(self._planned_parent)
@@ -143,9 +170,9 @@ class Router:
 
     def _prefers_replica(self) -> bool:
         """Return whether a linked replica would be a better parent than the present one."""
-        return len(self.replicas) > (1 if self._is_parent_leader else 0) and (
-            self._is_parent_leader or self.is_congested
-        )
+        if is_detector(self.parent):
+            return bool(self.replicas) and (self.is_congested or self._is_loaded)
+        return len(self.replicas) > 1 and self._is_parent_leader
 
     def _take_candidate(self, current: int) -> int:
         candidate = next(self._candidates)
@@ -160,6 +187,13 @@ class Router:
         # A lower epoch that was issued long after ours means that the region's time stepped back.
         return ack.epoch < self.epoch and age_s + AGE_MARGIN_S < now - self.renewed_at
 
+    def _is_feasible_in_epoch(self, peer: int, ack: Ack) -> bool:
+        """A spare gets each epoch together with its head, so it can return only within one."""
+        is_planned_head = peer == self._planned_parent and self._planned_depth == 2
+        return ack.epoch == self.epoch and (
+            ack.hop_count < self._min_hop_count or (is_planned_head and ack.hop_count == 1)
+        )
+
     def _is_better_parent(self, peer: int, ack: Ack, now: float) -> bool:
         if not self.has_route(now):
             return True
@@ -169,6 +203,8 @@ class Router:
         hop_count = ack.hop_count + 1
         if (ack.is_busy and is_detector(peer)) != self.is_congested:
             return self.is_congested
+        if self._is_loaded and is_detector(peer) != is_detector(self.parent):
+            return not is_detector(peer)
         # The leader hears a head whichever replica is its parent, and has the least air time.
         if hop_count == self.hop_count == 1 and ack.is_busy != self._is_parent_leader:
             return self._is_parent_leader

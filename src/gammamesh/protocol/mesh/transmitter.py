@@ -29,13 +29,20 @@ from gammamesh.protocol.link.port import (
 )
 from gammamesh.protocol.mesh.downlink import Downlink
 from gammamesh.protocol.mesh.merger import RoundMerger
-from gammamesh.protocol.mesh.queues import ReadingQueue, RecordQueue, SendHistory, SentBatch
+from gammamesh.protocol.mesh.queues import (
+    MAX_BATCH_COUNT,
+    ReadingQueue,
+    RecordQueue,
+    SendHistory,
+    SentBatch,
+)
 from gammamesh.protocol.mesh.router import Router
 
 MIN_LATE_COUNT, MIN_LATE_SHARE, MAX_LATE_COUNT = 2, 0.4, 8
 """Late readings get a frame of their own from this share of a relay's slots on, within these
 limits. Fewer take less than the frame's header, and wait for the next round."""
 MIN_LATE_BYTES = 10
+ROUND_COUNT_PER_SLOT, BACKFILL_COUNT_PER_SLOT = 4, 1
 MIN_ROUND_BYTES = 40
 MAX_BATCH_HEADER_BYTES = 10
 MAX_ROUND_S = 0.95
@@ -151,8 +158,8 @@ class Transmitter:
     def _has_late_readings(self) -> bool:
         if self.late_count < MIN_LATE_COUNT:
             return False
-        slot_count = sum(len(child.active_slots) for child in self._downlink.children.values())
-        return self.late_count >= min(MIN_LATE_SHARE * (slot_count + 1), MAX_LATE_COUNT)
+        slot_count = self._downlink.count_slots() + 1
+        return self.late_count >= min(MIN_LATE_SHARE * slot_count, MAX_LATE_COUNT)
 
     def _fill_frame(self, frame: FrameBuilder, now: float) -> None:
         is_sent = True
@@ -198,7 +205,7 @@ class Transmitter:
         if (
             (slot, time_code) != (self._slot, self._time_code)
             or abs(error_s) > MAX_SHORT_CODE_ERROR_S
-            or not (router.has_route(now) and is_detector(router.parent))
+            or not router.has_relayed_route(now)
         ):
             return None
         short_time_code = time_code & SHORT_TIME_CODE_MASK
@@ -237,12 +244,14 @@ class Transmitter:
             time_code,
             (),
             b"".join(urgent),
-            now > router.ack_overdue_at and is_detector(router.parent),
+            now > router.ack_overdue_at,
             history.repaired_mask,
             self._addressees.get(router.parent),
         )
         readings, message = self.readings.take_readings(
-            lambda part: encode_batch(header._replace(readings=part)), max_size
+            lambda part: encode_batch(header._replace(readings=part)),
+            max_size,
+            self._get_max_count_per_slot(is_round=time_code is not None),
         )
         backfill = self.backfill.take_records(max_size - len(message)) if has_backfill else []
         message += b"".join(backfill)
@@ -251,6 +260,12 @@ class Transmitter:
             SentBatch(self._estimate_arrival(len(message), now), readings, urgent, backfill)
         )
         self.late_count = len(self.readings.readings)
+
+    def _get_max_count_per_slot(self, *, is_round: bool) -> int:
+        """One slot's backlog must neither lengthen the round nor starve the runs."""
+        if self.backfill.records:
+            return BACKFILL_COUNT_PER_SLOT
+        return ROUND_COUNT_PER_SLOT if is_round else MAX_BATCH_COUNT
 
     def _estimate_arrival(self, message_size: int, now: float) -> float:
         return now + (FRAME_OVERHEAD_BYTES + message_size) / self._radio.bytes_per_s
