@@ -2,37 +2,28 @@
 
     python benchmarks/radio_targets.py
 
-Each trial has nine regions, so 34 trials give 300 samples of a delay. A miss counts as infinite.
+A trial gives 36 samples of each delay, so 9 trials give 300. A miss counts as infinite.
 """
 
 import random
-from functools import partial
 from typing import Annotated
 
 import typer
 
 from gammamesh.cli.simulate import map_seeds
-from gammamesh.evaluation.simulation.node_scenarios import run_leader_failure
-from gammamesh.evaluation.simulation.radio_scenarios import DETECTOR_COUNT
 from gammamesh.evaluation.simulation.scenarios import SCENARIOS, summarize_trials
 
-RUNS = SCENARIOS | {
-    "leader-deaths": partial(run_leader_failure, detector_count=DETECTOR_COUNT),
-    "leader-deaths-lossy": partial(
-        run_leader_failure, detector_count=DETECTOR_COUNT, loss_fraction=0.1
-    ),
-}
 TARGETS = [
     ("Busiest node, B/s", "radio-load", "busiest_node_bytes_per_s", "max", 150),
     ("The same at 10% loss", "radio-load-lossy", "busiest_node_bytes_per_s", "max", 180),
     ("Bytes a reading, all hops", "radio-load", "bytes_per_reading", "mean", 30),
     ("Transport of first alarms, p50, s", "radio-load", "first_alarm_transport_s", "p50", 2),
     ("Transport of first alarms, p99, s", "radio-load", "first_alarm_transport_s", "p99", 4),
-    ("Alarm delayed by a leader's death, p99, s", "leader-deaths", "alarm_later_by_s", "p99", 9),
-    ("Commits resume at 10% loss, p99, s", "leader-deaths-lossy", "commits_resume_s", "p99", 12),
-    ("Backfill of a 35 s outage at 10% loss, s", "outage-backfill", "backfilled_s", "max", 150),
+    ("Alarm delayed by a leader's death, p99, s", "radio-load", "alarm_later_by_s", "p99", 9),
+    ("Commits resume at 10% loss, p99, s", "radio-load-lossy", "commits_resume_s", "p99", 12),
+    ("Backfill of a 35 s outage at 10% loss, s", "radio-load-lossy", "backfilled_s", "max", 150),
 ]
-"""(label, run, measurement, statistic, target)."""
+"""(label, scenario, measurement, statistic, target)."""
 
 
 def run_benchmark(
@@ -45,7 +36,7 @@ def run_benchmark(
     print(f"| Seeds {seeds[0]} to {seeds[-1]} | Measured | Target | Samples |\n|---|---|---|---|")
     for label, name, measurement, statistic, target in TARGETS:
         if name not in summaries:
-            summaries[name] = summarize_trials(map_seeds(RUNS[name], seeds, workers))
+            summaries[name] = summarize_trials(map_seeds(SCENARIOS[name], seeds, workers))
         row = summaries[name][measurement]
         verdict = "" if row[statistic] <= target else ", missed"
         print(

@@ -14,8 +14,8 @@ from gammamesh.evaluation.simulation.measurements import Samples
 SCENARIOS: dict[str, Callable[[int], Samples]] = {
     "steady": partial(nodes.run_steady_state, loss_fraction=0.02),
     "steady-lossy": partial(nodes.run_steady_state, loss_fraction=0.1),
-    "radio-load": partial(radio.run_radio_load, loss_fraction=0.02),
-    "radio-load-lossy": partial(radio.run_radio_load, loss_fraction=0.1),
+    "radio-load": radio.run_radio_load,
+    "radio-load-lossy": radio.run_lossy_radio_load,
     "outage-backfill": radio.run_outage_backfill,
     "leader-failure": partial(nodes.run_leader_failure, detector_count=100),
     "leader-failure-lossy": partial(
