@@ -64,7 +64,7 @@ def test_one_frame_serves_several_audiences():
     multicast(network, leader, NEIGHBORS, bytes(60))
     network.run_for(3)
     assert all(stations[peer].messages == [bytes(60)] for peer in NEIGHBORS)
-    assert measure_sent_bytes(network) == len(frame) + 23 + 60
+    assert measure_sent_bytes(network) == len(frame) + 32 + 60
 
 
 def test_a_member_that_is_not_addressed_ignores_the_frame():
@@ -253,18 +253,19 @@ def test_tags_of_the_session_before_a_restart_are_not_taken_for_a_guess():
 def forge_section(leader, peers, payload, guess):
     """Return what a member can build: the audience key, and guessed keys of the other members."""
     links = tuple(leader.radio._links[peer] for peer in peers)
-    true_keys = [link.keys for link in links]
+    true_keys = [(link.keys, link.neighbor_tag) for link in links]
     for link in links:
         link.keys = link.keys._replace(member_key=guess.to_bytes(16))
+        link.neighbor_tag = link.neighbor_tag[0], guess.to_bytes(12)
     contents, transmitter = FrameContents(), leader.radio._get_transmitter(peers[0])
     contents.add_chunk(links, MESSAGE, payload)
     frame = contents.seal_frame(LEADER, 10_000 + guess, transmitter._audience_ciphers)
     for link, keys in zip(links, true_keys, strict=True):
-        link.keys = keys
+        link.keys, link.neighbor_tag = keys
     return frame
 
 
-@pytest.mark.parametrize("peers", [HEADS, DESKS, FOLLOWERS])
+@pytest.mark.parametrize("peers", [HEADS, DESKS, FOLLOWERS, NEIGHBORS[2:7]])
 def test_a_member_cannot_speak_for_the_sender_by_guessing_short_tags(peers):
     network, leader, stations = connect_star(peers)
     victim = stations[peers[1]]
@@ -278,9 +279,9 @@ def test_a_member_cannot_speak_for_the_sender_by_guessing_short_tags(peers):
 
 
 def test_a_neighbor_cannot_tag_a_message_for_another():
-    _, leader, stations = connect_star(NEIGHBORS[:3])
+    _, leader, stations = connect_star(NEIGHBORS[:9:3])
     first, second, third = (station.radio for station in stations.values())
-    message = leader.radio.append_tags(NEIGHBORS[:2], b"incident")
+    message = leader.radio.append_tags(NEIGHBORS[:6:3], b"incident")
     assert first.remove_tags(LEADER, message) == second.remove_tags(LEADER, message) == b"incident"
     forged = first.append_tags([LEADER], b"incident")
     for radio, item in [(third, message), (second, forged), (first, forged), (first, b"\xff")]:

@@ -19,7 +19,7 @@ from typing import NamedTuple
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESCCM
 
-from gammamesh.model.address import is_desk, is_detector, split_replica_address
+from gammamesh.model.address import is_desk, is_detector, is_replica, split_replica_address
 from gammamesh.model.errors import ProtocolError
 
 ADDRESSES = struct.Struct(">II")
@@ -39,6 +39,7 @@ FRAME_OVERHEAD_BYTES = HEADER_BYTES + TAG_BYTES
 MAX_FRAME_PAYLOAD_BYTES = MAX_FRAME_BYTES - FRAME_OVERHEAD_BYTES
 """A message of this size to one peer always fits a frame."""
 CIPHER_KEY_BYTES = 16
+NEIGHBOR_KEY_BYTES = 12
 
 HANDSHAKE_HEADER = struct.Struct(">IIHHHH")
 """Destination, source, protocol version, 0, 0 and kind. All releases share this layout."""
@@ -93,7 +94,7 @@ class Audience(IntEnum):
     OTHER_REPLICAS = 3
 
 
-MEMBER_TAG_BYTES = (1, 2, 2, 0)
+MEMBER_TAG_BYTES = (1, 2, 2, 1)
 AUDIENCE_TAG_BYTES = (SHORT_TAG_BYTES, SHORT_TAG_BYTES, SHORT_TAG_BYTES, TAG_BYTES)
 """Both are indexed by `Audience`."""
 
@@ -117,11 +118,10 @@ def get_pairwise_tag_bytes(address: int, peer: int) -> int:
     return SHORT_TAG_BYTES if is_detector(min(address, peer)) else TAG_BYTES
 
 
-def get_member_tag_bytes(selector: int) -> int:
-    """Return the size of each member's tag in a section with several members."""
-    if selector & LONG_TAGS:
-        return LONG_MEMBER_TAG_BYTES
-    return MEMBER_TAG_BYTES[selector >> AUDIENCE_SHIFT & 3]
+def get_short_tag_bytes(sender: int, peer: int) -> int:
+    """Return the size of a member tag from `sender` to `peer`, until `peer` requires long ones."""
+    audience = find_audience(sender, peer)
+    return MEMBER_TAG_BYTES[audience] * (audience != Audience.OTHER_REPLICAS or is_replica(sender))
 
 
 def derive_session_keys(
@@ -136,9 +136,9 @@ def create_audience_cipher(key: bytes, audience: Audience) -> AESCCM:
     return AESCCM(key, AUDIENCE_TAG_BYTES[audience])
 
 
-def compute_member_tag(keys: SessionKeys, signed: bytes, size: int) -> bytes:
+def compute_member_tag(key: bytes, signed: bytes, size: int) -> bytes:
     """`signed` is the section's nonce, the frame's layout and the section's content."""
-    return blake2s(signed, key=keys.member_key, digest_size=LONG_MEMBER_TAG_BYTES).digest()[:size]
+    return blake2s(signed, key=key, digest_size=LONG_MEMBER_TAG_BYTES).digest()[:size]
 
 
 def build_nonce(prefix: bytes, section_index: int) -> bytes:

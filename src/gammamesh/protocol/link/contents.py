@@ -6,8 +6,8 @@ from gammamesh.protocol.codec.frame import (
     AUDIENCE_SHIFT,
     AUDIENCE_TAG_BYTES,
     BROADCAST_ADDRESS,
+    LONG_MEMBER_TAG_BYTES,
     LONG_TAGS,
-    MEMBER_TAG_BYTES,
     MEMBERS_SHIFT,
     MESSAGE,
     MIN_CONTENT_BYTES,
@@ -22,7 +22,6 @@ from gammamesh.protocol.codec.frame import (
     build_nonce,
     compute_member_tag,
     encode_selector,
-    get_member_tag_bytes,
     join_chunks,
     measure_selector,
 )
@@ -38,7 +37,7 @@ def build_selector(links: Links) -> int:
     selector = links[0].audience << AUDIENCE_SHIFT
     for link in links:
         selector |= 1 << MEMBERS_SHIFT + link.index
-        if link.needs_long_tags and len(links) > 1 and MEMBER_TAG_BYTES[link.audience]:
+        if link.needs_long_tags and len(links) > 1 and link.short_tag_bytes:
             selector |= LONG_TAGS
     return selector
 
@@ -46,7 +45,28 @@ def build_selector(links: Links) -> int:
 def measure_tags(links: Links, selector: int) -> int:
     if len(links) == 1:
         return links[0].tag_bytes
-    return AUDIENCE_TAG_BYTES[links[0].audience] + len(links) * get_member_tag_bytes(selector)
+    size, count = get_member_tag_bytes(links, selector), len(links)
+    if links[0].is_neighbor:
+        count = 1 + max(link.neighbor_tag[0] for link in links)
+    return AUDIENCE_TAG_BYTES[links[0].audience] + count * size + links[0].is_neighbor
+
+
+def get_member_tag_bytes(links: Links, selector: int) -> int:
+    return LONG_MEMBER_TAG_BYTES if selector & LONG_TAGS else links[0].short_tag_bytes
+
+
+def compute_member_tags(links: Links, signed: bytes, size: int) -> bytes:
+    """Neighbors get a tag for each region, and then the number of those."""
+    if not links[0].is_neighbor:
+        return b"".join(
+            [compute_member_tag(link.keys.member_key, signed, size) for link in links if link.keys]
+        )
+    keys = dict(link.neighbor_tag for link in links)
+    tags = [
+        compute_member_tag(keys[index], signed, size) if index in keys else bytes(size)
+        for index in range(max(keys) + 1)
+    ]
+    return b"".join(tags) + SINGLE_BYTES[len(tags)]
 
 
 def encode_content(chunks: list[Chunk]) -> tuple[int, bytes]:
@@ -139,10 +159,10 @@ class FrameContents:
         frame, layout = prefix, SINGLE_BYTES[size] + layout
         for index, (links, selector, head, content) in enumerate(parts):
             nonce = build_nonce(prefix, index)
-            keys = [link.keys for link in links if link.keys]
-            cipher = audience_ciphers[links[0].audience] if len(links) > 1 else keys[0].cipher
-            if len(links) > 1 and (tag_bytes := get_member_tag_bytes(selector)):
-                signed = nonce + layout + content
-                content += b"".join([compute_member_tag(key, signed, tag_bytes) for key in keys])
+            first_link = links[0]
+            assert first_link.keys is not None
+            cipher = audience_ciphers[first_link.audience] if links[1:] else first_link.keys.cipher
+            if len(links) > 1 and (tag_bytes := get_member_tag_bytes(links, selector)):
+                content += compute_member_tags(links, nonce + layout + content, tag_bytes)
             frame += head + cipher.encrypt(nonce, content, layout)
         return frame

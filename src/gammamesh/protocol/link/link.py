@@ -28,9 +28,11 @@ from gammamesh.protocol.codec.frame import (
     HEADER_BYTES,
     HELLO,
     LAST_FRAGMENT,
+    LONG_MEMBER_TAG_BYTES,
     LONG_TAGS,
     MEMBERS_SHIFT,
     MESSAGE,
+    NEIGHBOR_KEY_BYTES,
     OFFER,
     PLAIN,
     PREFIX_BYTES,
@@ -47,8 +49,8 @@ from gammamesh.protocol.codec.frame import (
     create_audience_cipher,
     decrypt_section,
     find_audience,
-    get_member_tag_bytes,
     get_pairwise_tag_bytes,
+    get_short_tag_bytes,
     get_welcome_nonce,
     open_welcome,
     split_chunks,
@@ -71,8 +73,12 @@ ACK_DATA = struct.Struct(">HH")
 """Low bits of the highest counter received, and a bit for each of the 16 before it."""
 OFFER_DATA = struct.Struct(f">H?{CIPHER_KEY_BYTES}s")
 """The receiver's member index, whether the sender requires long tags, and the audience key."""
+NEIGHBOR_DATA = struct.Struct(f">B{NEIGHBOR_KEY_BYTES}s")
+"""Ends an offer between regions: the index and the key of the member tag of the peer's region."""
 BROADCAST_PREFIX = BROADCAST_ADDRESS.to_bytes(4)
 
+NeighborTag = tuple[int, bytes]
+"""(index, key)."""
 OpenSection = tuple[int, int, int, bytes]
 """(selector, this end's position among the members, member count, content)."""
 
@@ -80,7 +86,9 @@ OpenSection = tuple[int, int, int, bytes]
 class Link:
     """The transmitter calls `handle_timers` from `get_deadline` on, and sends what is then due.
 
-    `keys` is None without a session. `index` numbers the link within its `audience`.
+    `keys` is None without a session. `index` numbers the link within its `audience`. Between
+    regions, a region's replicas share a member tag: `neighbor_tag` is that of the peer's region,
+    and `own_neighbor_tag` the one that the peer has offered.
     """
 
     __slots__ = (
@@ -90,9 +98,11 @@ class Link:
         "_is_confirmed",
         "_is_silent",
         "_multicast_floor",
+        "_offer_bytes",
         "_offer_counter",
         "_own_audience",
         "_own_bit",
+        "_own_short_tag_bytes",
         "_queue",
         "_reassembler",
         "_received_counter",
@@ -112,17 +122,21 @@ class Link:
         "index",
         "is_hello_requested",
         "is_member",
+        "is_neighbor",
         "is_offer_due",
         "keys",
         "last_heard",
         "needs_long_tags",
         "needs_pairwise_ack",
+        "neighbor_tag",
         "numbers",
+        "own_neighbor_tag",
         "peer",
         "peer_frame_s",
         "sent_counter",
         "sent_until",
         "session_count",
+        "short_tag_bytes",
         "tag_bytes",
     )
 
@@ -134,6 +148,11 @@ class Link:
         self.audience = find_audience(address, peer)
         self._own_audience = find_audience(peer, address)
         self.tag_bytes = get_pairwise_tag_bytes(address, peer)
+        self.short_tag_bytes = get_short_tag_bytes(address, peer)
+        self._own_short_tag_bytes = get_short_tag_bytes(peer, address)
+        self.is_neighbor = self.audience == self._own_audience == Audience.OTHER_REPLICAS
+        self._offer_bytes = OFFER_DATA.size + NEIGHBOR_DATA.size * self.is_neighbor
+        self.neighbor_tag: NeighborTag = 0, b""
         self.index = -1
         self.audience_key = b""
         self.backlog_bytes = [0] * PRIORITY_COUNT
@@ -164,6 +183,7 @@ class Link:
         self._held_segments: list[Chunk] = []
         self._reassembler: Reassembler | None = None
         self._audience_cipher: AESCCM | None = None
+        self.own_neighbor_tag: NeighborTag | None = None
 
     # Sending
 
@@ -324,10 +344,15 @@ class Link:
         opened = []
         for selector, members, nonce, content in decrypted:
             position, count = (members & own_bit - 1).bit_count(), members.bit_count()
-            if count > 1 and (size := get_member_tag_bytes(selector)):
-                content, tags = content[: -size * count], content[-size * count :]
-                expected = compute_member_tag(keys, nonce + layout + content, size)
-                is_valid = compare_digest(tags[position * size :][:size], expected)
+            if count > 1 and (size := self._own_short_tag_bytes):
+                size = LONG_MEMBER_TAG_BYTES if selector & LONG_TAGS else size
+                tag_index, key = self.own_neighbor_tag or (position, keys.member_key)
+                content, tag_count = (
+                    (content[:-1], content[-1]) if self.is_neighbor else (content, count)
+                )
+                content, tags = content[: -size * tag_count], content[-size * tag_count :]
+                expected = compute_member_tag(key, nonce + layout + content, size)
+                is_valid = compare_digest(tags[tag_index * size :][:size], expected)
                 self._check_member_tag(selector, is_valid and bool(content))
             opened.append((selector, position, count, content))
         return opened
@@ -368,7 +393,7 @@ class Link:
                 if descriptor == ACK_REQUEST:
                     self.ack_due_at, self.needs_pairwise_ack = now, True
                 self._receive_ack(data, now)
-            elif descriptor == OFFER and member_count == 1 and len(data) == OFFER_DATA.size:
+            elif descriptor == OFFER and member_count == 1 and len(data) == self._offer_bytes:
                 self.ack_due_at, self.needs_pairwise_ack = now, True
                 self._receive_offer(counter, data)
 
@@ -379,13 +404,16 @@ class Link:
 
     def _receive_offer(self, counter: int, data: bytes) -> None:
         if counter > self._offer_counter:
-            index, self.needs_long_tags, key = OFFER_DATA.unpack(data)
+            index, self.needs_long_tags, key = OFFER_DATA.unpack_from(data)
+            if self.is_neighbor:
+                self.own_neighbor_tag = NEIGHBOR_DATA.unpack_from(data, OFFER_DATA.size)
             self._audience_cipher = create_audience_cipher(key, self._own_audience)
             self._own_bit, self._offer_counter = 1 << index, counter
             self._multicast_floor = max(self._multicast_floor, counter)
 
     def _encode_offer(self) -> bytes:
-        return OFFER_DATA.pack(self.index, self._requires_long_tags, self.audience_key)
+        offer = OFFER_DATA.pack(self.index, self._requires_long_tags, self.audience_key)
+        return offer + NEIGHBOR_DATA.pack(*self.neighbor_tag) if self.is_neighbor else offer
 
     # Loss recovery
 
@@ -400,7 +428,7 @@ class Link:
                 self._stalled_since = INFINITY
                 for descriptor, segment in segments:
                     if descriptor == OFFER:
-                        self.is_member |= segment.endswith(self.audience_key)
+                        self.is_member |= self.audience_key in segment
                     else:
                         self.numbers.unacknowledged_ids.remove(descriptor & SEGMENT_ID_MASK)
             else:
@@ -461,7 +489,7 @@ class Link:
         is_repeated = self.handshake.is_session_nonce(peer_nonce)
         keys = self.keys if is_repeated else self.handshake.derive_candidate(peer_nonce)
         offer = keys and open_welcome(frame, keys)
-        if not offer or len(offer) != OFFER_DATA.size:
+        if not offer or len(offer) != self._offer_bytes:
             raise ProtocolError(f"WELCOME from {self.peer} is stale or not authentic")
         if not is_repeated:
             self._start_session(peer_nonce, now)

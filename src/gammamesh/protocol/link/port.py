@@ -19,7 +19,6 @@ from gammamesh.protocol.codec.frame import (
     LONG_MEMBER_TAG_BYTES,
     MAX_FRAME_PAYLOAD_BYTES,
     MESSAGE,
-    SessionKeys,
     compute_member_tag,
 )
 from gammamesh.protocol.link.contents import Links
@@ -218,25 +217,31 @@ class Radio:
                 self.link_keys[peer] = key
                 self._remove_link(peer)
 
-    # Proof of the sender, where a section has no member tags
+    # Long tags, for a message to neighbors that a guess of a short one must not forge
 
     def append_tags(self, peers: Sequence[int], payload: bytes) -> bytes:
         """Return `payload` with a 4-byte tag for each of `peers` that has a session.
 
-        Each replica that hears a multicast to other regions could forge it, but not these tags.
+        Where there are several, the replicas of a region share one.
         """
-        links = filter(None, map(self._links.get, peers[:MAX_TAG_COUNT]))
-        tags = [_compute_tag(link.keys, self.address, payload) for link in links if link.keys]
+        keys = dict.fromkeys(
+            link.neighbor_tag[1] if link.is_member and len(peers) > 1 else link.keys.member_key
+            for link in map(self._links.get, peers[:MAX_TAG_COUNT])
+            if link and link.keys and link.is_neighbor
+        )
+        tags = [_compute_tag(key, self.address, payload) for key in keys]
         return b"".join([payload, *tags, bytes([len(tags)])])
 
     def remove_tags(self, peer: int, message: bytes) -> bytes:
         """Invert `append_tags`. Raise `ProtocolError` unless `peer` has tagged it for this end."""
         end = len(message) - 1 - LONG_MEMBER_TAG_BYTES * message[-1]
         if end > 0 and (link := self._links.get(peer)) and link.keys:
-            tag = _compute_tag(link.keys, peer, message[:end])
-            starts = range(end, len(message) - 1, len(tag))
-            if any(compare_digest(tag, message[start : start + len(tag)]) for start in starts):
-                return message[:end]
+            starts = range(end, len(message) - 1, LONG_MEMBER_TAG_BYTES)
+            shared_keys = [link.own_neighbor_tag[1]] if link.own_neighbor_tag else []
+            for key in (link.keys.member_key, *shared_keys):
+                tag = _compute_tag(key, peer, message[:end])
+                if any(compare_digest(tag, message[start : start + len(tag)]) for start in starts):
+                    return message[:end]
         raise ProtocolError(f"message from {peer} lacks a valid tag")
 
     # State
@@ -383,10 +388,10 @@ class Radio:
             self.active_transmitters[transmitter] = None
 
 
-def _compute_tag(keys: SessionKeys, sender: int, payload: bytes) -> bytes:
+def _compute_tag(key: bytes, sender: int, payload: bytes) -> bytes:
     """No section's nonce starts with the broadcast address, so this is never a member tag."""
     signed = ADDRESSES.pack(BROADCAST_ADDRESS, sender) + payload
-    return compute_member_tag(keys, signed, LONG_MEMBER_TAG_BYTES)
+    return compute_member_tag(key, signed, LONG_MEMBER_TAG_BYTES)
 
 
 def _has_space(link: Link, size: int, priority: int, reliable: bool) -> bool:

@@ -12,15 +12,16 @@ from typing import NamedTuple, Protocol
 
 from cryptography.hazmat.primitives.ciphers.aead import AESCCM
 
-from gammamesh.model.address import is_detector, is_replica
+from gammamesh.model.address import is_detector, is_replica, split_replica_address
 from gammamesh.protocol.codec.frame import (
     CIPHER_KEY_BYTES,
     MAX_COUNTER,
     MAX_FRAME_BYTES,
+    NEIGHBOR_KEY_BYTES,
     Audience,
     create_audience_cipher,
 )
-from gammamesh.protocol.link.link import Link
+from gammamesh.protocol.link.link import Link, NeighborTag
 from gammamesh.protocol.link.packer import FramePacker
 from gammamesh.protocol.link.queue import BULK_PRIORITIES, URGENT_PRIORITIES, Priority, SendQueue
 
@@ -84,6 +85,7 @@ class Transmitter:
         "_has_deferred_data",
         "_hello_retry_at",
         "_links",
+        "_neighbor_tags",
         "_nonce_source",
         "_reservations",
         "_share_due_at",
@@ -118,6 +120,8 @@ class Transmitter:
         """Those that may have a deadline."""
         self._audience_keys: dict[int, bytes] = {}
         self._audience_ciphers: dict[int, AESCCM] = {}
+        self._neighbor_tags: dict[int, NeighborTag] = {}
+        """By region."""
         self._reservations: list[float] = []
 
     # Links and keys
@@ -129,6 +133,7 @@ class Transmitter:
         indexes = {other.index for other in self._links if other.audience == link.audience}
         link.index = min(set(range(len(indexes) + 1)) - indexes)
         link.audience_key = self._audience_keys.get(link.audience) or self._draw_key(link.audience)
+        self._assign_neighbor_tag(link)
         self._links.append(link)
 
     def remove_link(self, link: Link) -> None:
@@ -153,10 +158,20 @@ class Transmitter:
         self._audience_ciphers[audience] = create_audience_cipher(key, audience)
         return key
 
+    def _assign_neighbor_tag(self, link: Link) -> None:
+        if link.is_neighbor:
+            region, tags = split_replica_address(link.peer)[0], self._neighbor_tags
+            if region not in tags:
+                tags[region] = len(tags), self._nonce_source(NEIGHBOR_KEY_BYTES)
+            link.neighbor_tag = tags[region]
+
     def _replace_key(self, audience: Audience) -> None:
         key = self._draw_key(audience)
+        if audience == Audience.OTHER_REPLICAS:
+            self._neighbor_tags.clear()
         for link in self._links:
             if link.audience == audience:
+                self._assign_neighbor_tag(link)
                 link.replace_audience_key(key)
                 self.activate_link(link)
 
