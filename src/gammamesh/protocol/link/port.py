@@ -203,6 +203,14 @@ class Radio:
         """Have bulk frames of the transmitter that serves `peer` end before `start_at`."""
         self._get_transmitter(peer).reserve(start_at)
 
+    def pause_bulk(self, peer: int, until: float) -> None:
+        """Start no bulk frame before `until`, on the transmitter that serves `peer`."""
+        transmitter = self._get_transmitter(peer)
+        transmitter.bulk_paused_until, transmitter.deadline = (
+            until,
+            min(transmitter.deadline, until),
+        )
+
     def open_session(self, peer: int, now: float) -> None:
         """Start a handshake with `peer`, unless there is a session, and repeat it for 10 s."""
         link = self._links.get(peer) or self._create_link(peer)

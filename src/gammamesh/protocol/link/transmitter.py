@@ -90,6 +90,7 @@ class Transmitter:
         "_reservations",
         "_share_due_at",
         "_was_urgent",
+        "bulk_paused_until",
         "busy_until",
         "deadline",
         "queue",
@@ -107,7 +108,7 @@ class Transmitter:
         self.queue = SendQueue()
         self.requests: dict[Supplier, Request] = {}
         self.deadline = self._share_due_at = INFINITY
-        self.busy_until = self._hello_retry_at = -INFINITY
+        self.busy_until = self.bulk_paused_until = self._hello_retry_at = -INFINITY
         self.sent_bytes = self._counter = 0
         self._has_deferred_data = self._was_urgent = False
         self._address = address
@@ -195,7 +196,7 @@ class Transmitter:
         self._has_deferred_data = is_waiting and transmission is not None
         if not self.queue.items[Priority.BACKFILL]:
             self._share_due_at = INFINITY
-        elif transmission is None:
+        elif transmission is None and now >= self.bulk_paused_until:
             transmission = self._take_backfill_share(now)
         if transmission is None:
             transmission = self._take_data(is_urgent, bulk_at <= now, now)
@@ -214,6 +215,8 @@ class Transmitter:
             is_bulk = priority >= BULK_PRIORITIES.start
             if due_at < due_times[is_bulk]:
                 due_times[is_bulk] = due_at
+        if due_times[True] < self.bulk_paused_until:
+            due_times[True] = self.bulk_paused_until
         return due_times
 
     def _compute_deadline(self, now: float, *, has_sent: bool) -> float:
