@@ -222,8 +222,9 @@ class Leadership:
         held_indexes = [self.streams[peer].held_index for peer in peer_ranks]
         held_index = max([self._log.commit_index, *held_indexes])
         first_index, free_bytes = self.next_index, self._size_limits.datagram_bytes // 4
-        if all(self.streams[peer].has_gap for peer in peer_ranks):
-            free_bytes = 1  # Their answers do not show what they hold, so only a no-op.
+        # A spare follower makes a late answer likelier than a loss, and a gap hides what is held.
+        if sum(not self.streams[peer].has_gap for peer in peer_ranks) != self._quorum_size - 1:
+            free_bytes = 1  # Only a no-op.
         while first_index - 1 > held_index:
             free_bytes -= len(self._get_payload(first_index - 1).data) + 1
             if free_bytes < 0 or self._log.get_position(first_index - 1).term < self._log.term:

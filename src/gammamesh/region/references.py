@@ -112,7 +112,7 @@ class ReferenceSender:
             return None
         self._parity_bytes = max(self._parity_bytes - PARITY_FALL_BYTES, 0)
         byte_count = min(int(self._parity_bytes), saved_bytes // 2)
-        if byte_count < MIN_PARITY_BYTES or readings.shape[1] > parity.MAX_READING_COUNT:
+        if byte_count < MIN_PARITY_BYTES or not parity.is_protectable(readings[1]):
             return b"\0" + data[:key_bytes]
         counts = sort_readings(readings)[1]
         return bytes([byte_count]) + parity.compute_parity(counts, byte_count) + data[:key_bytes]

@@ -14,10 +14,17 @@ MAX_READING_COUNT = MODULUS - 1
 MAX_PARITY_BYTES = 32
 LARGE_SYMBOL = MODULUS - 1
 """It stands for every count that has no symbol of its own, and that parity cannot recover."""
+MAX_LARGE_SHARE = 0.1
 
 _POWERS = np.array(
     [[pow(x, j, MODULUS) for x in range(1, MODULUS)] for j in range(MAX_PARITY_BYTES)], np.int64
 )
+
+
+def is_protectable(counts: Integers) -> bool:
+    """Return whether parity would usually recover all that a receiver lacks of `counts`."""
+    large_count = np.count_nonzero(counts - NO_READING >= LARGE_SYMBOL)
+    return len(counts) <= MAX_READING_COUNT and large_count <= MAX_LARGE_SHARE * len(counts)
 
 
 def compute_parity(counts: Integers, byte_count: int) -> bytes:
