@@ -44,7 +44,7 @@ POLICIES = {
         partial(FIXED, RETRY_INTERVAL_S=1.4, SLOW_RETRY_INTERVAL_S=1.4)
     ],
     "fixed 5 s": [partial(FIXED, ELECTION_TIMEOUT_S=5.0, LEADER_LEASE_S=4.5)],
-    "fixed 3 s, no pings": [partial(FIXED, PING_AFTER_S=math.inf)],
+    "fixed 3 s, no pings": [partial(FIXED, SILENCE_S=math.inf)],
     "fixed 3 s, reliable votes": [FIXED, partial(mock.patch.object, node, "ElectionMessage", ())],
     "fixed 3 s, no link contact": [
         FIXED,

@@ -11,6 +11,7 @@ from collections.abc import Callable
 from gammamesh.consensus import limits
 from gammamesh.consensus.log import ENTRY_OVERHEAD_BYTES, RaftLog
 from gammamesh.consensus.messages import (
+    DIGEST_BYTES,
     INDEX_TAG_BITS,
     Ack,
     Append,
@@ -179,24 +180,18 @@ class Leadership:
     def _build_repair(
         self, peer_rank: int, now: float, get_backlog_bytes: GetBacklogBytes
     ) -> AddressedMessage | None:
-        stream, max_bytes = self.streams[peer_rank], self._size_limits.backlog_bytes
-        if stream.has_bulk_repair and get_backlog_bytes(peer_rank, Delivery.BULK) > max_bytes:
-            stream.busy_at = now
+        stream = self.streams[peer_rank]
         if not stream.has_unsent_data:
             return None
         message_count = stream.count_unsent_messages()
-        long_delivery = Delivery.URGENT_BULK if self._is_needed(peer_rank, now) else Delivery.BULK
         delivery = Delivery.RELIABLE if message_count <= 1 else Delivery.URGENT_BULK
-        if message_count > limits.MAX_URGENT_MESSAGE_COUNT:
-            delivery = long_delivery
-        if get_backlog_bytes(peer_rank, delivery) > max_bytes:
+        if message_count > limits.MAX_URGENT_MESSAGE_COUNT and not self._is_needed(peer_rank, now):
+            delivery = Delivery.BULK
+        if get_backlog_bytes(peer_rank, delivery) > self._size_limits.backlog_bytes:
             return None
         stream.busy_at = now
-        if (repair := stream.build_message(self._references)) is None:
-            return None
-        delivery = delivery if isinstance(repair, Append) else long_delivery
-        stream.has_bulk_repair |= delivery is not Delivery.RELIABLE
-        return (peer_rank,), repair, delivery
+        repair = stream.build_message(self._references)
+        return None if repair is None else ((peer_rank,), repair, delivery)
 
     def _is_needed(self, peer_rank: int, now: float) -> bool:
         """Return whether this follower is among the next that can complete a quorum."""
@@ -226,7 +221,8 @@ class Leadership:
         if sum(not self.streams[peer].has_gap for peer in peer_ranks) != self._quorum_size - 1:
             free_bytes = 1  # Only a no-op.
         while first_index - 1 > held_index:
-            free_bytes -= len(self._get_payload(first_index - 1).data) + 1
+            data, digest = self._get_payload(first_index - 1)
+            free_bytes -= len(data) + 1 + DIGEST_BYTES * (digest is not None)
             if free_bytes < 0 or self._log.get_position(first_index - 1).term < self._log.term:
                 break
             first_index -= 1
@@ -243,7 +239,7 @@ class Leadership:
         follows_pause = now >= self._sent_at + limits.REPEAT_AFTER_S
         first_index = self._find_first_index(peer_ranks) if follows_pause else self.next_index
         # Until the no-op commits, quick heartbeats make a follower report a lost frame sooner.
-        is_repairing = any(stream.has_bulk_repair for stream in self.streams.values())
+        is_repairing = any(stream.has_unsent_data for stream in self.streams.values())
         is_slow = self._is_established() or is_repairing
         interval_s = limits.HEARTBEAT_INTERVAL_S if is_slow else limits.RETRY_INTERVAL_S
         self.heartbeat_deadline, self._sent_at = now + interval_s, now

@@ -45,11 +45,10 @@ class FollowerStream:
         self.held_index = 0
         """The follower has lately reported that it has received the entries through this one."""
         self.is_synchronized = self.is_silent = False
-        self.has_bulk_repair = False
         self.last_probe = -1, now
         """The poll id of the last probe that was answered, and when."""
         self.busy_at = now
-        """When the stream or the radio last held unsent data for the follower."""
+        """When the stream last held unsent data for the follower."""
         self._log = log
         self._size_limits = size_limits
         self._make_snapshot = make_snapshot
@@ -86,7 +85,6 @@ class FollowerStream:
             bound -= 1
         self._first_index = self._next_index = max(bound, self.match_index) + 1
         self._last_index, self.busy_at = min(last_index, self._log.last.log_index), now
-        self.has_bulk_repair = False
 
     def cancel(self) -> None:
         """Send nothing more until the follower reports a gap again."""

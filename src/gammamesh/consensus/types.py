@@ -83,7 +83,7 @@ class Delivery(Enum):
     URGENT_BULK = auto()
     """Reliable, behind urgent messages: a long repair for which the commits wait."""
     BULK = auto()
-    """Reliable, in idle air time."""
+    """As `URGENT_BULK`, but mostly in idle air time."""
 
 
 class Outgoing(NamedTuple):

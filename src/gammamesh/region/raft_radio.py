@@ -1,7 +1,9 @@
 """Passes consensus messages to the radio, and keeps other traffic from delaying them."""
 
 import math
+import sys
 from collections.abc import Iterable, Sequence
+from functools import partial
 
 from gammamesh.consensus.node import RaftNode
 from gammamesh.consensus.types import Delivery
@@ -12,8 +14,13 @@ PRIORITIES = {
     Delivery.DATAGRAM: Priority.CONTROL,
     Delivery.RELIABLE: Priority.CONTROL,
     Delivery.URGENT_BULK: Priority.FRESH,
-    Delivery.BULK: Priority.BACKFILL,
+    Delivery.BULK: Priority.FRESH,
 }
+IDLE_S, MAX_BULK_INTERVAL_S = 0.03, 4.0
+"""A message of a catch-up starts once the transmitter has been idle this long, or this often.
+
+It takes a whole frame. At a bulk priority the radio would cut it, and halve its rate.
+"""
 ROUND_OFFSETS_S = (0.95, 1.45)
 """After an entry, bulk frames end when the next one or its answer is due, and when that is late."""
 
@@ -27,11 +34,13 @@ class RaftRadio:
         self._addresses = addresses
         self._peers = [address for address in addresses if address != radio.address]
         self._reserved_position = raft.last_position
+        self._bulk_due_at = -math.inf
 
     def get_deadline(self, now: float) -> float:
         """Return when the messages that wait for a busy transmitter can be sent."""
         free_at = get_free_time(self._radio, self._peers)
-        return free_at if free_at > now and self._raft.has_messages(now) else math.inf
+        deadline = free_at if free_at > now else free_at + IDLE_S
+        return deadline if deadline > now and self._raft.has_messages(now) else math.inf
 
     def send_messages(self, now: float) -> bool:
         """Return whether they include a new entry, or the answer to one.
@@ -41,7 +50,11 @@ class RaftRadio:
         raft, radio, has_new_entry = self._raft, self._radio, False
         if now < get_free_time(radio, self._peers):
             return False
-        for ranks, payload, delivery in raft.take_messages(now, self._get_backlog_bytes):
+        for ranks, payload, delivery in raft.take_messages(
+            now, partial(self._get_backlog_bytes, now)
+        ):
+            if delivery is Delivery.BULK:
+                self._bulk_due_at = now + MAX_BULK_INTERVAL_S
             peers, priority = [self._addresses[rank] for rank in ranks], PRIORITIES[delivery]
             is_reliable = delivery is not Delivery.DATAGRAM
             if not is_reliable and not (peers := list_connected_peers(radio, peers, now)):
@@ -57,8 +70,12 @@ class RaftRadio:
                     radio.reserve(peers[0], now + offset_s)
         return has_new_entry
 
-    def _get_backlog_bytes(self, rank: int, delivery: Delivery) -> int:
-        return self._radio.get_backlog_bytes(self._addresses[rank], PRIORITIES[delivery])
+    def _get_backlog_bytes(self, now: float, rank: int, delivery: Delivery) -> int:
+        radio, peer = self._radio, self._addresses[rank]
+        is_busy = now < radio.get_busy_until(peer) + IDLE_S
+        if delivery is Delivery.BULK and is_busy and now < self._bulk_due_at:
+            return sys.maxsize
+        return radio.get_backlog_bytes(peer, PRIORITIES[delivery])
 
 
 def get_free_time(radio: Radio, peers: Iterable[int]) -> float:

@@ -43,7 +43,6 @@ IGNORED_ATTRIBUTES = frozenset(
         "is_synchronized",
         "_has_matched",
         "_references",
-        "has_bulk_repair",
         "held_index",
         "_data_index",
         "_refused_index",
