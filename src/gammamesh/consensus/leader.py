@@ -183,10 +183,9 @@ class Leadership:
         stream = self.streams[peer_rank]
         if not stream.has_unsent_data:
             return None
-        message_count = stream.count_unsent_messages()
-        delivery = Delivery.RELIABLE if message_count <= 1 else Delivery.URGENT_BULK
-        if message_count > limits.MAX_URGENT_MESSAGE_COUNT and not self._is_needed(peer_rank, now):
-            delivery = Delivery.BULK
+        is_short = stream.count_unsent_messages() <= limits.MAX_URGENT_MESSAGE_COUNT
+        is_urgent = is_short or self._is_needed(peer_rank, now)
+        delivery = Delivery.RELIABLE if is_urgent else Delivery.BULK
         if get_backlog_bytes(peer_rank, delivery) > self._size_limits.backlog_bytes:
             return None
         stream.busy_at = now

@@ -79,11 +79,9 @@ class Delivery(Enum):
     DATAGRAM = auto()
     """Urgent, and sent once: a timer or the next entry repeats it."""
     RELIABLE = auto()
-    """Urgent, and repeated by the radio: a short repair, or an entry that spans several frames."""
-    URGENT_BULK = auto()
-    """Reliable, behind urgent messages: a long repair for which the commits wait."""
+    """Urgent, and repeated by the radio: a repair, or an entry that spans several frames."""
     BULK = auto()
-    """As `URGENT_BULK`, but mostly in idle air time."""
+    """Reliable, and mostly in idle air time."""
 
 
 class Outgoing(NamedTuple):

@@ -10,13 +10,7 @@ from gammamesh.consensus.types import Delivery
 from gammamesh.protocol.link.port import FrameBuilder, Priority, Radio
 from gammamesh.region import messages
 
-PRIORITIES = {
-    Delivery.DATAGRAM: Priority.CONTROL,
-    Delivery.RELIABLE: Priority.CONTROL,
-    Delivery.URGENT_BULK: Priority.FRESH,
-    Delivery.BULK: Priority.FRESH,
-}
-IDLE_S, MAX_BULK_INTERVAL_S = 0.03, 4.0
+IDLE_S, MAX_BULK_INTERVAL_S = 0.03, 3.0
 """A message of a catch-up starts once the transmitter has been idle this long, or this often.
 
 It takes a whole frame. At a bulk priority the radio would cut it, and halve its rate.
@@ -53,14 +47,15 @@ class RaftRadio:
         for ranks, payload, delivery in raft.take_messages(
             now, partial(self._get_backlog_bytes, now)
         ):
-            if delivery is Delivery.BULK:
-                self._bulk_due_at = now + MAX_BULK_INTERVAL_S
-            peers, priority = [self._addresses[rank] for rank in ranks], PRIORITIES[delivery]
+            peers = [self._addresses[rank] for rank in ranks]
             is_reliable = delivery is not Delivery.DATAGRAM
             if not is_reliable and not (peers := list_connected_peers(radio, peers, now)):
                 continue
-            radio.multicast(peers, messages.RAFT + payload, priority, now, reliable=is_reliable)
-            if priority is not Priority.CONTROL:
+            radio.multicast(
+                peers, messages.RAFT + payload, Priority.CONTROL, now, reliable=is_reliable
+            )
+            if delivery is Delivery.BULK:
+                self._bulk_due_at = now + MAX_BULK_INTERVAL_S
                 continue
             if not raft.is_leader:
                 radio.request_frame(peers[0], _close_frame, Priority.CONTROL, now)
@@ -75,7 +70,7 @@ class RaftRadio:
         is_busy = now < radio.get_busy_until(peer) + IDLE_S
         if delivery is Delivery.BULK and is_busy and now < self._bulk_due_at:
             return sys.maxsize
-        return radio.get_backlog_bytes(peer, PRIORITIES[delivery])
+        return radio.get_backlog_bytes(peer, Priority.CONTROL)
 
 
 def get_free_time(radio: Radio, peers: Iterable[int]) -> float:

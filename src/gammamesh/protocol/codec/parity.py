@@ -23,7 +23,7 @@ _POWERS = np.array(
 
 def is_protectable(counts: Integers) -> bool:
     """Return whether parity would usually recover all that a receiver lacks of `counts`."""
-    large_count = np.count_nonzero(counts - NO_READING >= LARGE_SYMBOL)
+    large_count = int(np.count_nonzero(counts - NO_READING >= LARGE_SYMBOL))
     return len(counts) <= MAX_READING_COUNT and large_count <= MAX_LARGE_SHARE * len(counts)
 
 
