@@ -61,6 +61,8 @@ REQUEST_INTERVALS_S = (1.3, 1.3, 1.3, 2.6, 5.0, 8.0)
 After the last, or if the leader lacks the counts, the follower has it send the whole entry.
 """
 MAX_PENDING_REQUEST_COUNT = 6
+MAX_SILENCE_S = 0.3
+"""A request is repeated only if the leader has been heard since this long before its deadline."""
 
 
 def estimate_cost_bytes(data: bytes, reference: bytes | None) -> float:
@@ -159,7 +161,7 @@ class ReferenceSender:
 
 @dataclass(slots=True)
 class _Reference:
-    """`counts` holds those that are known, by key. Every request is for `requested_keys`."""
+    """`counts` holds the known ones, by key. Requests are for `requested_keys`, until a reply."""
 
     entry: EntryKeys
     parity: bytes
@@ -182,6 +184,11 @@ class _Reference:
 
     def list_missing_keys(self) -> list[int]:
         return [key for key in self.entry.keys.tolist() if key not in self.counts]
+
+    def list_needed_keys(self) -> list[int]:
+        """Return enough of the missing keys for the parity to supply the rest, if it can."""
+        keys = self.list_missing_keys()
+        return keys[len(self.parity) :] or keys
 
 
 class EntryRebuilder:
@@ -224,6 +231,8 @@ class EntryRebuilder:
         if rank == self.raft.rank and reference is not None and not reference.is_complete:
             if len(counts) == len(reference.requested_keys):
                 reference.counts |= zip(reference.requested_keys, counts.tolist(), strict=True)
+                reference.requested_keys, reference.request_deadline = [], -math.inf
+                reference.collect_counts(self._pending)
             reference.has_failed |= not len(counts)
 
     def poll(self, leader: int | None, now: float) -> float:
@@ -273,12 +282,15 @@ class EntryRebuilder:
     ) -> float:
         if now < reference.request_deadline:
             return reference.request_deadline
+        last_heard = self._radio.get_last_heard(leader)
+        if last_heard < reference.request_deadline - MAX_SILENCE_S:
+            return math.inf  # Another reply would be lost in the same burst.
         if now < (free_at := self._radio.get_busy_until(leader)):
             return free_at  # The counts may arrive meanwhile.
         if reference.request_count == len(REQUEST_INTERVALS_S):
             reference.has_failed = True
             return now
-        keys = reference.requested_keys = reference.requested_keys or reference.list_missing_keys()
+        keys = reference.requested_keys = reference.requested_keys or reference.list_needed_keys()
         flags = np.isin(reference.entry.keys, keys).astype(np.int64)
         request = encode_request(CountRequest(get_index_tag(log_index), flags))
         self._radio.send(leader, messages.COUNT_REQUEST + request, Priority.CONTROL, now)
