@@ -39,8 +39,8 @@ MAX_ACK_WAIT_S = 0.4
 FREE_HELLO_COUNT = 2
 HELLO_RETRY_INTERVAL_S = 3.0
 """Between a node's further HELLOs to all silent peers together, other than its own replicas."""
-HANDSHAKE_ORDER = (1, 0, 2, 3)
-"""Indexed by `Audience`."""
+HANDSHAKE_RANKS = (2, 0, 1, 2)
+"""Indexed by `Audience`. A region's own replicas and its desks are few, and it needs them first."""
 
 Transmission = tuple[float, Sequence[int], bytes]
 """(end time, addressees, frame)."""
@@ -381,7 +381,8 @@ class Transmitter:
         return self.busy_until, addressees, frame
 
 
-def _rank_handshake(link: Link) -> tuple[int, bool, int]:
-    """Peers that answer go first, and of those the ones that a region needs most."""
+def _rank_handshake(link: Link) -> tuple[int, ...]:
+    """Within a rank, peers that answer go first, and then detectors before neighbors."""
     is_hello = link.keys is None and not link.handshake.pending_welcome
-    return is_hello * link.handshake.unanswered_count, is_hello, HANDSHAKE_ORDER[link.audience]
+    unanswered_count = is_hello * link.handshake.unanswered_count
+    return HANDSHAKE_RANKS[link.audience], unanswered_count, is_hello, link.audience
