@@ -35,14 +35,15 @@ class ReadingBudget:
         )
 
     def take_backfill(
-        self, time_s: int, link_fraction: float, fresh: PackedReadings
+        self, time_s: int, link_fraction: float, fresh: PackedReadings, min_bytes: float = 0.0
     ) -> PackedReadings:
-        """Take what fits beside `fresh`."""
+        """Take what fits beside `fresh`, or in `min_bytes` if that is more."""
         free_bytes = (
             link_fraction * self.link_bytes_per_s - fresh.shape[1] * self._bytes_per_reading
         )
         limit = min(
-            free_bytes / self._bytes_per_backfill_reading, MAX_READING_COUNT - fresh.shape[1]
+            max(free_bytes, min_bytes) / self._bytes_per_backfill_reading,
+            MAX_READING_COUNT - fresh.shape[1],
         )
         return self.pending.take_backfill(time_s, max(int(limit), MIN_BACKFILL_COUNT))
 

@@ -5,6 +5,7 @@ It streams all of them if the leader cannot hear them. Otherwise it sends only w
 
 import math
 from collections import deque
+from dataclasses import dataclass
 
 import numpy as np
 
@@ -27,12 +28,21 @@ FRESH_LINK_FRACTION = 0.7
 BACKFILL_LINK_FRACTION = 0.45
 STREAM_DURATION_S = 300.0
 """Starting a new stream bounds the holes that its ledgers collect."""
-BACKFILL_TIMEOUT_S = 5.0
-"""A leader that has heard an old reading has usually logged it by then."""
+BACKFILL_TIMEOUT_S = 4.0
+"""A leader that for this long has logged neither a block nor an earlier one lacks that block."""
+MIN_PROGRESS_COUNT = 20
 UNLOGGED_BACKFILL_COUNT, MAX_UNLOGGED_COUNT = 80, 160
 BACKUP_DELAY_S = 2
 ACK_DELAY_S = 0.1
 """Unlogged readings wait this long for the frame that acknowledges the entry."""
+
+
+@dataclass(slots=True)
+class _BackfillBlock:
+    """Old readings that were heard together, and since when the log has taken none of them."""
+
+    readings: PackedReadings
+    stalled_at: float
 
 
 class Forwarder:
@@ -44,7 +54,9 @@ class Forwarder:
         self._reading_total = 0
         self._sent_keys = NO_KEYS
         """Those forwarded after the last entry, which may have been too late for this one."""
-        self._waiting_backfill: deque[tuple[float, PackedReadings]] = deque()
+        self._sent_counts = deque([0], maxlen=2)
+        """How many were forwarded after each of the last entries."""
+        self._waiting_backfill: list[_BackfillBlock] = []
 
     def end_stream(self) -> None:
         """Call when the leader or the session with it changes."""
@@ -74,38 +86,52 @@ class Forwarder:
         `is_backup` leaves the first attempts to another.
         """
         radio, budget, pending = self._radio, self._budget, self._budget.pending
-        logged_count = tail.reading_total - self._reading_total
+        logged_count = tail.reading_total - self._reading_total - sum(self._sent_counts)
         self._reading_total = tail.reading_total
         fresh = pending.list_unlogged(tail, tail.time_s - BACKUP_DELAY_S * is_backup)
         fresh, self._sent_keys = fresh[:, ~np.isin(fresh[0], self._sent_keys)], NO_KEYS
-        # Many readings that a full entry lacks are waiting at the leader too.
+        self._sent_counts.append(0)
+        # Many readings that a full entry lacks wait at the leader too, unless forwards filled it.
         has_backlog = budget.detector_count <= min(logged_count / 2, fresh.shape[1])
         if has_backlog or radio.get_backlog_bytes(leader, Priority.FRESH):
             return
         if (floors := pack_floors(pending.take_floors(tail.time_s))).size or fresh.size:
             block = RecentBlock(tail.time_s, fresh[:, :MAX_UNLOGGED_COUNT], floors)
-            self._sent_keys = block.readings[0]
+            self._sent_keys, self._sent_counts[-1] = block.readings[0], block.readings.shape[1]
             payload, is_reliable = messages.UNLOGGED + encode_recent(block), floors.size > 0
             radio.send(
                 leader, payload, Priority.FRESH, now, reliable=is_reliable, delay_s=ACK_DELAY_S
             )
         if pending.has_backfill:
-            self._waiting_backfill.append((now, pending.take_backfill(tail.time_s, MAX_HELD_COUNT)))
+            readings = pending.take_backfill(tail.time_s, MAX_HELD_COUNT)
+            self._waiting_backfill.append(_BackfillBlock(readings, now))
+        self._remove_logged_backfill(tail, now)
         if not radio.get_backlog_bytes(leader, Priority.BACKFILL):
-            self._forward_overdue_backfill(leader, tail, now)
+            timeout_s = BACKFILL_TIMEOUT_S + 2 * BACKUP_DELAY_S * is_backup
+            self._forward_stalled_backfill(leader, tail, now - timeout_s, now)
 
-    def _forward_overdue_backfill(self, leader: int, tail: Ledger, now: float) -> None:
-        waiting, blocks, free_count = self._waiting_backfill, [], UNLOGGED_BACKFILL_COUNT
-        while waiting and free_count and now >= waiting[0][0] + BACKFILL_TIMEOUT_S:
-            heard_at, readings = waiting.popleft()
-            readings = tail.select_awaited(readings)
-            if readings.shape[1] > free_count:
-                waiting.appendleft((heard_at, readings[:, free_count:].copy()))
-            blocks.append(readings[:, :free_count])
-            free_count -= blocks[-1].shape[1]
-        if free_count < UNLOGGED_BACKFILL_COUNT:
-            readings = drop_duplicates(join_readings(blocks))
-            self._send_backfill(leader, tail.time_s, readings, now)
+    def _remove_logged_backfill(self, tail: Ledger, now: float) -> None:
+        """The leader logs backfill in the order of arrival, so later blocks wait for their turn."""
+        logged_count = 0
+        for block in self._waiting_backfill:
+            readings = tail.select_awaited(block.readings)
+            logged_count += block.readings.shape[1] - readings.shape[1]
+            block.readings = readings
+            if logged_count >= MIN_PROGRESS_COUNT:
+                block.stalled_at = now
+        self._waiting_backfill = [block for block in self._waiting_backfill if block.readings.size]
+
+    def _forward_stalled_backfill(
+        self, leader: int, tail: Ledger, stalled_before: float, now: float
+    ) -> None:
+        parts, free_count = [], UNLOGGED_BACKFILL_COUNT
+        for block in self._waiting_backfill:
+            if free_count and block.stalled_at <= stalled_before:
+                parts.append(block.readings[:, :free_count])
+                block.readings = block.readings[:, free_count:].copy()
+                free_count -= parts[-1].shape[1]
+        if parts:
+            self._send_backfill(leader, tail.time_s, drop_duplicates(join_readings(parts)), now)
 
     def _send_backfill(
         self, leader: int, time_s: int, readings: PackedReadings, now: float

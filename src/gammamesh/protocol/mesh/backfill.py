@@ -13,8 +13,8 @@ from gammamesh.model.intervals import Interval, count_members, subtract_interval
 from gammamesh.protocol.codec.mesh_control import MAX_REQUEST_COUNT
 
 READINGS_PER_S = 100.0
-MAX_PENDING_COUNT = 500
-"""No credit accrues while the replica holds more uncommitted readings than this."""
+MAX_PENDING_COUNT = 1500
+"""Nothing is requested while the replica holds more uncommitted readings than this."""
 MAX_CREDIT = 720.0
 RECENT_RESERVE = 400.0
 """Credit that only recent readings may use: a failover leaves about this many behind."""
@@ -65,10 +65,12 @@ class BackfillScheduler:
     def __init__(self, now: float) -> None:
         self._credit = MAX_CREDIT
         self._credited_at = now
+        self._is_paused = False
         self._slots: defaultdict[int, _SlotState] = defaultdict(_SlotState)
 
     def add_credit(self, pending_count: int, is_serving: bool, now: float) -> None:
-        if is_serving and pending_count <= MAX_PENDING_COUNT:
+        self._is_paused = pending_count > MAX_PENDING_COUNT
+        if is_serving:
             elapsed_s = now - self._credited_at
             self._credit = min(self._credit + READINGS_PER_S * elapsed_s, MAX_CREDIT)
         self._credited_at = now
@@ -93,6 +95,8 @@ class BackfillScheduler:
 
         No slot gets ahead of one that waits for its link's window, so that all keep pace.
         """
+        if self._is_paused:
+            return {}
         windows, candidates = [LINK_WINDOW] * len(missing_by_link), []
         for link, missing in enumerate(missing_by_link):
             for slot, intervals in missing.items():

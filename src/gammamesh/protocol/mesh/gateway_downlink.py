@@ -33,7 +33,7 @@ MIN_REMAINDER_COUNT = 6
 """Fewer entries than this take less than a frame's headers, and wait for the next ACK."""
 REQUEST_DELAY_S = 2
 """A request also covers the seconds that end while it is on its way to the detector."""
-HOP_RECOVERY_S = 6
+HOP_RECOVERY_S = 5
 """Newer holes are left to the hops' own recovery."""
 
 

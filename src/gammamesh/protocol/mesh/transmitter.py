@@ -55,7 +55,7 @@ MAX_RESEND_AGE_S = 22.0
 """After a longer outage, the runs that the replica requests anyway take fewer bytes."""
 MAX_QUERY_COUNT = 4
 MIN_QUERY_GAP_S = 0.5
-"""A longer query or answer may overrun a gap of this length, which delays one round a little."""
+"""A query or answer that fits no gap may overrun one of this length, which delays one round."""
 
 
 class Transmitter:
@@ -69,6 +69,7 @@ class Transmitter:
         "_addressees",
         "_build_solicits",
         "_downlink",
+        "_has_query_waited",
         "_is_round_due",
         "_is_starved",
         "_merger",
@@ -109,7 +110,7 @@ class Transmitter:
         self._downlink = downlink
         self._build_solicits = build_solicits
         self._solicited: dict[int, float] = {}
-        self._is_round_due = False
+        self._is_round_due = self._has_query_waited = False
         self._time_code: int | None = None
         self._is_starved = False
         """Other traffic has waited since the last round, and no frame has had room for it."""
@@ -192,7 +193,7 @@ class Transmitter:
             frame.add(*nacks)
         if has_ack:
             self._add_ack(frame, 0, now)
-        self._is_round_due = False
+        self._is_round_due, self._has_query_waited = False, bool(self.queries)
         self._is_starved = bool(downlink.due_peers or self.backfill.records)
 
     def _take_own_count(self, now: float) -> Count | None:
@@ -283,7 +284,9 @@ class Transmitter:
     def _add_query(self, frame: FrameBuilder, unused_size: float, now: float) -> bool:
         peers, message = self.queries[0]
         is_fitting = len(message) <= frame.get_free_bytes(peers) - unused_size
-        if is_fitting or self._merger.get_free_s(now) >= MIN_QUERY_GAP_S:
+        can_overrun = self._has_query_waited and self._merger.get_free_s(now) >= MIN_QUERY_GAP_S
+        if is_fitting or can_overrun:
+            self._has_query_waited = False
             frame.add(*self.queries.popleft())
             return True
         return False
