@@ -5,6 +5,8 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
+from gammamesh.evaluation.simulation.liveness import check_archives
+from gammamesh.evaluation.simulation.measurements import start_cluster
 from gammamesh.model.address import get_replica_address
 from gammamesh.model.config import Config
 from gammamesh.model.config.radio import RadioConfig
@@ -12,9 +14,10 @@ from gammamesh.model.config.storage import StorageConfig
 from gammamesh.model.errors import ProtocolError
 from gammamesh.protocol.link.port import Radio
 from gammamesh.region.archive import read_archived_readings
+from gammamesh.region.log_prefix import LogPrefix
 from gammamesh.region.messages import REPAIR
 from gammamesh.region.repair import ArchiveRepair
-from gammamesh.region.store import ArchiveGaps, RegionWrite
+from gammamesh.region.store import SEGMENT_ENTRY_COUNT, ArchiveGaps, RegionWrite
 from gammamesh.storage.database import NodeDatabase
 from tests.protocol.link.network import Network
 from tests.storage.history import History
@@ -30,14 +33,15 @@ class RepairStation:
         keys = {peer: (address ^ peer).to_bytes(16) for peer in ADDRESSES if peer != address}
         self.radio = Radio(address, keys, network.config, network.random.randbytes)
         plan = SimpleNamespace(layout=SimpleNamespace(region=0), rank=rank, replica_count=3)
-        self.repair = ArchiveRepair(plan, Config(), self.radio, database.get_store(0))
+        store = database.get_store(0)
+        self.repair = ArchiveRepair(plan, Config(), self.radio, store, LogPrefix(store))
         self.receive = self.repair.receive
         self.database = database
         self.writes = []
         network.host.add_station(self, network.now)
 
     def handle_session(self, peer, now):
-        pass
+        self.repair.handle_session(peer)
 
     def poll(self, now):
         deadline = self.repair.poll(now, True, 0)
@@ -83,24 +87,23 @@ def test_an_empty_replica_gets_decisions_then_cited_then_newest_segments(loss_fr
     assert read_archived_readings(store, 1, 320) == history.list_readings(1, 320)
     writes = stations[2].writes
     assert writes[0].decisions[0].sequence == 70
-    assert [write.segments[0].last_index for write in writes[-5:]] == [128, 64, 320, 256, 192]
-    assert count_bytes_from(network, 0) < 0.1 * count_bytes_from(network, 1)
+    last_indexes = [write.segments[0].last_index for write in writes[-5:]]
+    assert (sorted(last_indexes[:2]), last_indexes[2:]) == ([64, 128], [278, 256, 192])
 
 
-def test_a_segment_waits_until_the_replica_has_applied_its_last_entry():
+def test_a_segment_ends_with_the_last_missing_entry():
     databases = create_databases()
     history = History(*databases[:2], slot_count=4, segment_entry_count=64)
     history.append_seconds(40)
     history.install_snapshot(databases[2])
     history.append_seconds(30)
     network, stations = start_stations(databases)
-    for applied_index, expected in ((63, []), (64, history.list_readings(1, 40))):
-        stations[2].repair.applied_index = applied_index
-        network.run_for(100)
-        assert read_archived_readings(databases[2].get_store(0), 1, 40) == expected
+    network.run_for(100)
+    assert [item[:2] for write in stations[2].writes for item in write.segments] == [(1, 40)]
+    assert read_archived_readings(databases[2].get_store(0), 1, 40) == history.list_readings(1, 40)
 
 
-def test_repair_uses_the_leader_slowly_while_the_other_follower_is_down():
+def test_repair_uses_the_leader_while_the_other_follower_is_down():
     databases = create_databases()
     history = History(databases[0], slot_count=40)
     history.append_seconds(64)
@@ -108,8 +111,47 @@ def test_repair_uses_the_leader_slowly_while_the_other_follower_is_down():
     network, _ = start_stations(databases, ranks=(0, 2))
     network.run_for(200)
     assert read_archived_readings(databases[2].get_store(0), 1, 64) == history.list_readings(1, 64)
-    times = [time for time, frame in network.frames if len(frame) > 150]
-    assert count_bytes_from(network, 0) / (times[-1] - times[0]) < 100
+
+
+def test_both_peers_send_at_once_and_no_segment_twice():
+    databases = create_databases()
+    history = History(*databases[:2], slot_count=40, segment_entry_count=64)
+    history.append_seconds(640)
+    history.install_snapshot(databases[2])
+    byte_count = sum(len(item.data) for item in databases[0].get_store(0).read_segments(1, 640))
+    network, _ = start_stations(databases)
+    network.run_for(byte_count / RadioConfig().bytes_per_s)
+    assert databases[2].get_store(0).get_gaps() == ArchiveGaps()
+    assert count_bytes_from(network, 0) + count_bytes_from(network, 1) < 1.25 * byte_count
+
+
+def test_another_peer_continues_an_interrupted_segment():
+    databases = create_databases()
+    history = History(*databases[:2], slot_count=40, segment_entry_count=256)
+    history.append_seconds(256)
+    history.install_snapshot(databases[2])
+    (segment,) = databases[0].get_store(0).read_segments(1, 256)
+    network, _ = start_stations(databases)
+    while count_bytes_from(network, 1) < 0.8 * len(segment.data):
+        network.run_for(1)
+    network.host.is_link_cut = lambda *link: ADDRESSES[1] in link
+    network.run_for(100)
+    assert databases[2].get_store(0).get_gaps() == ArchiveGaps()
+    assert count_bytes_from(network, 0) < 0.7 * len(segment.data)
+
+
+def test_a_short_history_is_repaired_before_its_segment_closes():
+    cluster = start_cluster(seed=0, detector_count=25)
+    cluster.run_for(60)
+    follower = next(node for node in cluster.nodes[0] if node is not cluster.find_leader(0))
+    for node in cluster.nodes[0]:
+        node.replica.raft.log.compact(node.replica.applied_position.log_index, tail_bytes=0)
+    follower.replace_disk(None)
+    follower.start()
+    assert cluster.run_until(lambda: follower.get_archive_gaps().log_indexes, 60)
+    assert cluster.run_until(lambda: not any(follower.get_archive_gaps()), 60)
+    assert follower.replica.applied_position.log_index < SEGMENT_ENTRY_COUNT
+    check_archives(cluster)
 
 
 def test_cited_segments_come_from_a_follower_once_it_has_applied_the_current_term():
