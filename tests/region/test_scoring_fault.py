@@ -42,13 +42,13 @@ def inject_fault(monkeypatch, *method_names):
         monkeypatch.setattr(RegionMonitor, name, raise_error)
 
 
-def add_source(cluster, duration_s=None):
+def add_source(cluster, duration_s=None, strength_cps=20):
     min_x_m, min_y_m, max_x_m, max_y_m = cluster.layouts[0].bounds_m
     start_s = int(cluster.time_s) + 1
     source = SourceTruth(
         x_m=(min_x_m + max_x_m) / 2,
         y_m=(min_y_m + max_y_m) / 2,
-        strength_cps=20,
+        strength_cps=strength_cps,
         start_s=start_s,
         end_s=duration_s and start_s + duration_s,
     )
@@ -209,6 +209,23 @@ def test_readings_that_always_raise_become_a_gap_and_a_later_source_alarms(
         cluster.find_leader(0).kill()
     add_source(cluster)
     assert wait_for_verdict(cluster, Verdict.ALARM, 90)
+
+
+@pytest.mark.parametrize("disruption", [None, "leader change"])
+def test_a_brief_source_just_after_readings_that_always_raise_alarms(
+    cluster, monkeypatch, disruption
+):
+    failing_s = make_one_second_fail(cluster, monkeypatch)
+    cluster.run_for(3)
+    source = add_source(cluster, duration_s=5, strength_cps=60)
+    if disruption == "leader change":
+        assert cluster.run_until(lambda: get_status(cluster).reason is Reason.SCORING_FAULT, 10)
+        cluster.find_leader(0).kill()
+    cluster.run_for(60)
+    assert find_alarm_delay_s(cluster, source) < 60
+    decisions = cluster.checker.regions[0].decisions
+    first_s, last_s = next(item.gap_s for item in decisions if item.gap_s)
+    assert first_s <= last_s == failing_s
 
 
 def test_an_incident_outlasts_readings_that_always_raise(cluster, monkeypatch):

@@ -9,8 +9,9 @@ decision has the reason `scoring_fault`, and its `time_s` is the first second th
 No replica follows past that second, so that any later leader scores it.
 
 If the checkpoint's state keeps failing to load, the rebuild starts from the one before. If the
-rebuild keeps failing, but the engine runs without the readings since its checkpoint, it goes on
-without them, as after an outage. A leader logs the unscored seconds as an `evidence_gap`.
+rebuild keeps failing, it is tried without the entry or the second at which each fault began, and
+then without all readings since the checkpoint, as after an outage. A leader logs the unscored
+seconds as an `evidence_gap`.
 """
 
 from collections import deque
@@ -39,6 +40,7 @@ from gammamesh.model.status import EngineHealth, RegionHealth
 from gammamesh.protocol.codec.decision_codec import decode_decision, encode_decision
 from gammamesh.protocol.codec.health_codec import encode_health
 from gammamesh.protocol.codec.packed import (
+    NO_KEYS,
     TIME_BITS,
     TIME_MASK,
     Integers,
@@ -128,6 +130,9 @@ class Scorer:
         self._marked_span_count = 0
         self._replayed_index: int | None = None
         """The log index that a rebuild has reached, or None if there is no rebuild."""
+        self._excluded_keys = self._suspect_keys = NO_KEYS
+        self._excluded_times_s: list[int] = []
+        """The engine is not given those readings, nor any of those seconds."""
         self._has_readings = False
         self._may_inherit_backlog = False
         """The previous leader may have withheld `clear` for a backfill, whose end is not logged."""
@@ -311,11 +316,13 @@ class Scorer:
             self._blocks.append(unapplied[-1])
             with self._catch_fault("advance"):
                 self._advance(monitor, time_s, gate=gate)
+            self._suspect_keys = unapplied[-1][0] if self._monitor is None else NO_KEYS
             if gate is not None and gate.is_overtaken:
                 return []
         elif time_s >= self._retry_time_s:
             with self._catch_fault("restore"):
                 self._rebuild_as_leader(unapplied, time_s)
+            self._skip_suspect_readings(unapplied, time_s)
             self._skip_failing_readings(self._log_skipped_seconds)
         if self._get_current_monitor() is None:
             if not self._is_log_unscored():
@@ -433,7 +440,10 @@ class Scorer:
                         self._catch_up(monitor, segment.time_s)
             self._skip_failing_readings(lambda monitor: self._catch_up(monitor, self._log_time_s))
 
-    def _rebuild_as_leader(self, unapplied: Sequence[PackedReadings], time_s: int) -> None:
+    def _rebuild_as_leader(
+        self, unapplied: Sequence[PackedReadings], time_s: int, gap_s: Interval | None = None
+    ) -> None:
+        """`gap_s` is logged before the first unscored second, if it holds that."""
         sequence = self._get_sequence()
         for monitor, segment in self._replay_segments():
             if segment.is_last:
@@ -442,6 +452,9 @@ class Scorer:
             if self._has_readings:
                 self._catch_up(monitor, min(last_s, self._first_unscored_s - 1))
             if last_s >= self._first_unscored_s or segment.is_last:
+                if gap_s is not None and self._first_unscored_s <= gap_s[1]:
+                    self._adopt_remaining(monitor)
+                    self._record_adopted([monitor.declare_gap(*gap_s)])
                 self._advance(monitor, last_s, is_last=segment.is_last)
             if self._get_sequence() > sequence and not segment.is_last:
                 break  # Decisions share the radio with the readings.
@@ -464,6 +477,26 @@ class Scorer:
         for region, context in self._neighbor_contexts.items():
             monitor.observe_context(region, context)
         self._replayed_index = self.fault = None
+
+    def _skip_suspect_readings(self, unapplied: Sequence[PackedReadings], time_s: int) -> None:
+        """Score all other seconds since the fault, if the engine can."""
+        if self._monitor is not None or self._retry_delay_s < MIN_SKIP_DELAY_S:
+            return
+        saved = self.fault, self._first_unscored_s, self._excluded_keys, self._excluded_times_s
+        first_s, sequence = min(self._first_unscored_s or time_s, time_s), self._get_sequence()
+        times_s = {first_s, *(self._suspect_keys & TIME_MASK).tolist()}
+        self._excluded_keys = np.union1d(self._excluded_keys, self._suspect_keys)
+        self._excluded_times_s = [
+            *range(first_s, max(times_s) + 1),
+            *(item.time_s for item in self._decisions if item.reason is Reason.SCORING_FAULT),
+        ]
+        try:
+            while self._get_current_monitor() is None:
+                self._rebuild_as_leader(unapplied, time_s, (min(times_s), max(times_s)))
+        except Exception:
+            self.fault, self._first_unscored_s, self._excluded_keys, self._excluded_times_s = saved
+            self._monitor = None
+            self._decisions = [item for item in self._decisions if item.sequence <= sequence]
 
     def _skip_failing_readings(self, resume_engine: Callable[[RegionMonitor], None]) -> None:
         """Go on from the checkpoint's compact state alone, unless `resume_engine` fails too."""
@@ -595,6 +628,7 @@ class Scorer:
         readings = join_readings([*self._blocks, *self._halo_blocks])
         self._blocks.clear()
         self._halo_blocks.clear()
+        readings = self._drop_excluded(readings)
         slots, times_s, counts = self._split_readings(readings)
         monitor.add_readings(slots, times_s, counts)
         if len(slots) < readings.shape[1]:
@@ -609,7 +643,13 @@ class Scorer:
     def _read_fed_readings(self, first_s: int, last_s: int) -> tuple[Integers, Integers, Integers]:
         """A rebuild must meet the log's later readings as new ones, so that it tests them."""
         readings = self._log.read_packed_readings(first_s, last_s, self._replayed_index)
-        return self._split_readings(readings)
+        return self._split_readings(self._drop_excluded(readings))
+
+    def _drop_excluded(self, readings: PackedReadings) -> PackedReadings:
+        if not self._excluded_times_s:
+            return readings
+        is_excluded = np.isin(readings[0] & TIME_MASK, self._excluded_times_s)
+        return readings.compress(~(is_excluded | np.isin(readings[0], self._excluded_keys)), axis=1)
 
     def _split_readings(self, readings: PackedReadings) -> tuple[Integers, Integers, Integers]:
         # During a plan revision, the log may hold slots that this replica's plan lacks.
