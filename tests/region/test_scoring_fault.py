@@ -303,7 +303,9 @@ def test_the_previous_checkpoint_keeps_an_incident(cluster, monkeypatch):
     incident = decisions[-1].sources[0].incident
     make_stored_checkpoints_fail(cluster, monkeypatch)
     restart_nodes(cluster.nodes[0])
-    assert cluster.run_until(lambda: decisions[-1].reason is Reason.SCORING_FAULT, 30)
+    cluster.run_for(30)
+    assert all(node.scoring_faults for node in cluster.nodes[0])
     assert wait_for_verdict(cluster, Verdict.ALARM, 60)
     cluster.run_for(60)
+    assert not any(node.replica.get_health(node.now).scoring_fault for node in cluster.nodes[0])
     assert {item.incident for decision in decisions for item in decision.sources} == {incident}
