@@ -240,8 +240,7 @@ def run_machine(
         follower.write_results(results)
         shutil.copy(directory / "load.json", results)
     if capture_s:
-        is_shared = plan.config.radio.shared_transmitter
-        result["capture"] = summarize_capture(capture_path, speed, is_shared)
+        result["capture"] = summarize_capture(capture_path, speed)
     if nodes:
         log_paths = [group.get_log_path(record.name) for record in nodes]
         write_traces(results / f"traces-{plan.host}.npz", log_paths)
