@@ -139,13 +139,17 @@ def test_requests_cover_the_oldest_missing_seconds_within_their_limits(seconds):
     assert {time_s for time_s in seconds if time_s <= requested[-1]} <= set(requested)
 
 
-def test_backfill_stops_while_the_replica_has_a_backlog():
+@pytest.mark.parametrize("slot_count, max_pending_count", [(9, 400), (100, 1500)])
+@pytest.mark.parametrize("excess_count", [0, 1])
+def test_backfill_stops_while_the_replica_has_a_backlog(
+    slot_count, max_pending_count, excess_count
+):
     scheduler, requested_count = backfill.BackfillScheduler(0.0), 0
     for now in range(0, 300, 3):
-        scheduler.add_credit(backfill.MAX_PENDING_COUNT + 1, True, now)
+        scheduler.add_credit(max_pending_count + excess_count, slot_count, True, now)
         requests = scheduler.plan_requests([{slot: [(0, 9000)] for slot in range(9)}], 9000, now)
         requested_count += sum(b + 1 - a for runs in requests.values() for a, b in runs)
-    assert 0 < requested_count <= backfill.MAX_CREDIT + backfill.MAX_RUN_S
+    assert (requested_count == 0) == bool(excess_count)
 
 
 def test_gateway_drops_future_seconds_and_foreign_slots():

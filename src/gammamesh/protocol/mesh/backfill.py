@@ -13,8 +13,9 @@ from gammamesh.model.intervals import Interval, count_members, subtract_interval
 from gammamesh.protocol.codec.mesh_control import MAX_REQUEST_COUNT
 
 READINGS_PER_S = 100.0
-MAX_PENDING_COUNT = 1500
-"""Nothing is requested while the replica holds more uncommitted readings than this."""
+MAX_PENDING_S, MIN_PENDING_LIMIT = 15, 400
+"""Nothing is requested while the replica holds more uncommitted readings than this many seconds of
+the slots that it serves. A lossy log's lag alone accounts for 5 s."""
 MAX_CREDIT = 720.0
 RECENT_RESERVE = 400.0
 """Credit that only recent readings may use: a failover leaves about this many behind."""
@@ -68,8 +69,8 @@ class BackfillScheduler:
         self._is_paused = False
         self._slots: defaultdict[int, _SlotState] = defaultdict(_SlotState)
 
-    def add_credit(self, pending_count: int, is_serving: bool, now: float) -> None:
-        self._is_paused = pending_count > MAX_PENDING_COUNT
+    def add_credit(self, pending_count: int, slot_count: int, is_serving: bool, now: float) -> None:
+        self._is_paused = pending_count > max(MAX_PENDING_S * slot_count, MIN_PENDING_LIMIT)
         if is_serving:
             elapsed_s = now - self._credited_at
             self._credit = min(self._credit + READINGS_PER_S * elapsed_s, MAX_CREDIT)

@@ -223,7 +223,8 @@ class GatewayDownlink:
         """Queue tagged entries for the slots that are due, and untagged ones for requests."""
         self._has_news, ledger, time_s = False, self._ledger, int(now + state.offset_s)
         rosters = {link: link.active_slots & self._own_slots for link in links}
-        share = is_periodic * compute_periodic_share(sum(map(len, rosters.values())))
+        slot_count = sum(map(len, rosters.values()))
+        share = is_periodic * compute_periodic_share(slot_count)
         # A held proof is renewed, since one of an earlier commit would take 8 B more.
         proven_slots, nonces = self.queue.list_proven_slots(), dict[int, int]()
         for link, slots in rosters.items():
@@ -233,7 +234,7 @@ class GatewayDownlink:
         missing = [
             self._list_missing(link.peer, slots, time_s, now) for link, slots in rosters.items()
         ]
-        self.backfill.add_credit(state.pending_count, state.is_serving, now)
+        self.backfill.add_credit(state.pending_count, slot_count, state.is_serving, now)
         requests = self.backfill.plan_requests(missing, time_s, now)
         for slot in nonces | requests:
             holes = ledger.get_holes(slot)
