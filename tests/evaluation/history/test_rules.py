@@ -67,7 +67,7 @@ def shift_truth(history):
 
 
 def undercount(history):
-    get_first_alarm(history).reading_total //= 4
+    max(list_events(history, events.Decision), key=lambda item: item.sequence).reading_total //= 2
 
 
 def overcount(history):

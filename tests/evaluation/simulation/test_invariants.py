@@ -14,7 +14,7 @@ from gammamesh.evaluation.simulation.liveness import check_archives
 from gammamesh.evaluation.simulation.records import InvariantError, LoggedReading
 from gammamesh.evaluation.simulation.site import SiteSpec
 from gammamesh.model.config.radio import RadioConfig
-from gammamesh.model.decision import BatchReference
+from gammamesh.model.decision import BatchReference, Verdict
 from gammamesh.model.reading import LOG_START, LogPosition
 
 RECOVERED = WITNESS_TERM_JUMP + 1
@@ -152,3 +152,28 @@ def test_archived_decision_that_the_log_lacks_is_caught(cluster, monkeypatch):
     monkeypatch.setattr(record, "decisions", [replace(d, time_s=0) for d in record.decisions])
     with pytest.raises(InvariantError, match="archives decisions that the log lacks"):
         check_archives(cluster)
+
+
+@pytest.mark.parametrize(
+    ("verdict", "sequence", "since_s", "violation"),
+    [
+        (Verdict.CLEAR, 1, -1.0, None),
+        (Verdict.CLEAR, 1, 1.0, "P3"),
+        (Verdict.CLEAR, 2, -1.0, "P3"),
+        (Verdict.ALARM, 1, -1.0, "P3"),
+    ],
+)
+def test_a_status_may_rest_on_a_lost_log_only_until_it_expires(
+    verdict, sequence, since_s, violation
+):
+    environment = SimpleNamespace(time_s=0.0, delayed_frame_count=0)
+    checker = InvariantChecker([SimpleNamespace(region=0)], environment)
+    checker.check_replica(0, AppliedReplica([Entry(1, 1, b"")], 1))
+    checker.regions[0].decisions.append(SimpleNamespace(verdict=Verdict.CLEAR))
+    checker.regions[0].decision_indexes.append(1)
+    checker.handle_resume(0)
+    environment.time_s = 2.0
+    checker.check_replica(0, AppliedReplica([Entry(1, RESUMED, b"")], RESUMED))
+    status = SimpleNamespace(verdict=verdict, sequence=sequence)
+    with pytest.raises(InvariantError, match=violation) if violation else nullcontext():
+        checker.check_confirmed_status(0, status, since_s)

@@ -7,10 +7,11 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from gammamesh.model.errors import ProtocolError
-from gammamesh.model.reading import MAX_COUNT, NO_READING, LogPosition
+from gammamesh.model.reading import LOG_START, MAX_COUNT, NO_READING, LogPosition
 from gammamesh.protocol.codec import mesh_control as control
 from gammamesh.protocol.codec import mesh_uplink as uplink
 from gammamesh.protocol.codec.frame import MAX_FRAME_PAYLOAD_BYTES
+from gammamesh.protocol.mesh.ack_queue import AckQueue
 
 slots = st.integers(0, 300) | st.integers(0, uplink.MAX_SLOT)
 counts = st.integers(NO_READING, 60) | st.integers(NO_READING, MAX_COUNT)
@@ -87,22 +88,38 @@ def test_status_and_witness_round_trip(status, witness):
     assert decode_all(records) == [status, witness]
 
 
+slot_ack_lists = st.lists(
+    st.builds(
+        control.SlotAck,
+        slots,
+        st.just(-1) | times_s,
+        st.none() | intervals,
+        st.just(()) | st.lists(intervals, min_size=1, max_size=control.MAX_REQUEST_COUNT),
+        st.none() | proofs,
+    ),
+    max_size=40,
+    unique_by=lambda slot_ack: slot_ack.slot,
+).map(sorted)
+
+
+@given(slot_ack_lists, st.integers(30, MAX_FRAME_PAYLOAD_BYTES))
+def test_acks_stay_within_their_size_and_carry_every_entry(slot_acks, first_size):
+    queue, header = AckQueue(), control.Ack(0, 0, 1, True, False, LOG_START, ())
+    for slot_ack in slot_acks:
+        queue.add_entry(slot_ack, 0.0)
+    sent = []
+    for max_size in [first_size, *[MAX_FRAME_PAYLOAD_BYTES] * len(slot_acks)]:
+        message = queue.take_ack(header, [item.slot for item in slot_acks], max_size, 0.0)
+        assert len(message) <= max_size
+        sent += control.decode_ack(message).slot_acks if message else []
+    assert sent == slot_acks
+
+
 @given(
     st.integers(0, control.EPOCH_MASK),
     st.integers(0, control.AGE_MASK),
     st.tuples(st.integers(0, control.NO_ROUTE), st.booleans(), st.booleans(), positions),
-    st.lists(
-        st.builds(
-            control.SlotAck,
-            slots,
-            st.just(-1) | times_s,
-            st.none() | intervals,
-            st.just(()) | st.lists(intervals, min_size=1, max_size=control.MAX_REQUEST_COUNT),
-            st.none() | proofs,
-        ),
-        max_size=40,
-        unique_by=lambda slot_ack: slot_ack.slot,
-    ).map(sorted),
+    slot_ack_lists,
     st.sampled_from([0, 3, 2**32]),
     witness_tags,
     st.lists(st.tuples(slots, tokens), max_size=4).map(tuple),

@@ -7,14 +7,16 @@ from gammamesh.engine import SILENCE_S
 from gammamesh.model.address import is_detector
 from gammamesh.model.config.planner import PlannerConfig
 from gammamesh.model.config.radio import RadioConfig
-from gammamesh.model.reading import MAX_COUNT
+from gammamesh.model.reading import LOG_START, MAX_COUNT
 from gammamesh.planning.topology.geometry import get_points
 from gammamesh.planning.topology.network import list_active_specs
 from gammamesh.planning.topology.regions import plan_regions
+from gammamesh.protocol.codec.mesh_control import Ack
 from gammamesh.protocol.codec.mesh_uplink import Batch, decode_batch, encode_batch
 from gammamesh.protocol.mesh.queues import ReadingQueue
+from gammamesh.protocol.mesh.router import Router
 from tests.planning.sites import build_lattice, build_site
-from tests.protocol.mesh.region import HARSH, Region, both_placements, plan_points
+from tests.protocol.mesh.region import HARSH, Region, both_placements, plan_points, plan_region
 from tests.protocol.mesh.test_faults import FENCE, start_region
 
 DOUBLE_FENCE = (50, 2, 39.0)
@@ -75,3 +77,23 @@ def test_an_overloaded_queue_sends_the_newest_reading_of_every_slot_and_keeps_th
         batches.append(decode_batch(message).readings)
     assert {(slot, 19, 30) for slot in range(12)} <= set(batches[0])
     assert sorted(item for batch in batches for item in batch) == expected
+
+
+@pytest.mark.parametrize(
+    "is_own_busy, is_offer_busy, offered_hop_count, is_taken",
+    [
+        (False, True, 5, False),
+        (True, True, 5, True),
+        (True, False, 9, True),
+        (True, True, 9, False),
+    ],
+)
+def test_a_busy_route_is_left_for_an_idle_or_shorter_one_and_never_the_reverse(
+    is_own_busy, is_offer_busy, offered_hop_count, is_taken
+):
+    plan = next(plan for plan in plan_region(*DOUBLE_FENCE)[1] if plan.depth == 3)
+    router = Router(plan, 0.0)
+    router.handle_ack(plan.parents[1], Ack(16, 16, 8, True, is_own_busy, LOG_START, []), 1.0)
+    offer = Ack(32, 32, offered_hop_count, True, is_offer_busy, LOG_START, [])
+    router.handle_ack(plan.parents[2], offer, 2.0)
+    assert router.parent == plan.parents[2 if is_taken else 1]
