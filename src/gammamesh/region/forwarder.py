@@ -4,13 +4,13 @@ It streams all of them if the leader cannot hear them. Otherwise it sends only w
 """
 
 import math
-from collections import deque
 from dataclasses import dataclass
 
 import numpy as np
 
 from gammamesh.protocol.codec.packed import (
     NO_KEYS,
+    NO_READINGS,
     PackedReadings,
     drop_duplicates,
     join_readings,
@@ -54,14 +54,15 @@ class Forwarder:
         self._reading_total = 0
         self._sent_keys = NO_KEYS
         """Those forwarded after the last entry, which may have been too late for this one."""
-        self._sent_counts = deque([0], maxlen=2)
-        """How many were forwarded after each of the last entries."""
+        self._unlogged = NO_READINGS
+        """The fresh readings that have been forwarded, and that the log still awaits."""
         self._waiting_backfill: list[_BackfillBlock] = []
 
     def end_stream(self) -> None:
         """Call when the leader or the session with it changes."""
         self._stream_ends_at = -math.inf
         self._waiting_backfill.clear()
+        self._unlogged = NO_READINGS
 
     def forward(self, leader: int, time_s: int, now: float) -> None:
         radio, budget = self._radio, self._budget
@@ -86,18 +87,17 @@ class Forwarder:
         `is_backup` leaves the first attempts to another.
         """
         radio, budget, pending = self._radio, self._budget, self._budget.pending
-        logged_count = tail.reading_total - self._reading_total - sum(self._sent_counts)
-        self._reading_total = tail.reading_total
+        is_entry_full = self._is_entry_full(tail)
         fresh = pending.list_unlogged(tail, tail.time_s - BACKUP_DELAY_S * is_backup)
         fresh, self._sent_keys = fresh[:, ~np.isin(fresh[0], self._sent_keys)], NO_KEYS
-        self._sent_counts.append(0)
-        # Many readings that a full entry lacks wait at the leader too, unless forwards filled it.
-        has_backlog = budget.detector_count <= min(logged_count / 2, fresh.shape[1])
+        # Many readings that a full entry lacks are waiting at the leader too.
+        has_backlog = is_entry_full and fresh.shape[1] >= budget.detector_count
         if has_backlog or radio.get_backlog_bytes(leader, Priority.FRESH):
             return
         if (floors := pack_floors(pending.take_floors(tail.time_s))).size or fresh.size:
             block = RecentBlock(tail.time_s, fresh[:, :MAX_UNLOGGED_COUNT], floors)
-            self._sent_keys, self._sent_counts[-1] = block.readings[0], block.readings.shape[1]
+            self._sent_keys = block.readings[0]
+            self._unlogged = drop_duplicates(join_readings([self._unlogged, block.readings]))
             payload, is_reliable = messages.UNLOGGED + encode_recent(block), floors.size > 0
             radio.send(
                 leader, payload, Priority.FRESH, now, reliable=is_reliable, delay_s=ACK_DELAY_S
@@ -109,6 +109,16 @@ class Forwarder:
         if not radio.get_backlog_bytes(leader, Priority.BACKFILL):
             timeout_s = BACKFILL_TIMEOUT_S + 2 * BACKUP_DELAY_S * is_backup
             self._forward_stalled_backfill(leader, tail, now - timeout_s, now)
+
+    def _is_entry_full(self, tail: Ledger) -> bool:
+        """Return whether the log has grown by two seconds, and not only by what was forwarded."""
+        logged_count = tail.reading_total - self._reading_total
+        forwarded_count = self._unlogged.shape[1]
+        if forwarded_count:
+            self._unlogged = tail.select_awaited(self._unlogged)
+            forwarded_count -= self._unlogged.shape[1]
+        self._reading_total, detector_count = tail.reading_total, self._budget.detector_count
+        return logged_count >= max(2 * detector_count, forwarded_count + detector_count / 2)
 
     def _remove_logged_backfill(self, tail: Ledger, now: float) -> None:
         """The leader logs backfill in the order of arrival, so later blocks wait for their turn."""
