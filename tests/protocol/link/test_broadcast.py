@@ -223,6 +223,19 @@ def test_backfill_keeps_a_share_of_a_transmitter_that_urgent_data_fills():
     assert stations[DESKS[0]].messages == []
 
 
+def test_a_long_message_keeps_its_own_peers_order_and_silences_no_other_peer():
+    network, leader, stations = connect_star(FOLLOWERS + DESKS)
+    multicast(network, leader, DESKS, bytes(2000), Priority.CONTROL, reliable=True)
+    multicast(network, leader, DESKS[:1], b"later", Priority.CONTROL, reliable=True)
+    for _ in range(20):
+        network.run_for(1)
+        multicast(network, leader, FOLLOWERS, bytes(30), Priority.FRESH)
+    assert stations[DESKS[0]].messages == [bytes(2000), b"later"]
+    arrival_times = stations[FOLLOWERS[0]].arrival_times
+    assert arrival_times[0] < network.now - 17
+    assert max(later - earlier for earlier, later in pairwise(arrival_times)) < 1.4
+
+
 def test_a_session_takes_four_frames_and_acknowledgements_share_theirs():
     network = Network(SHARED)
     leader = network.start_station(LEADER, *range(16))

@@ -23,7 +23,13 @@ from gammamesh.protocol.codec.frame import (
 )
 from gammamesh.protocol.link.link import Link, NeighborTag
 from gammamesh.protocol.link.packer import FramePacker
-from gammamesh.protocol.link.queue import BULK_PRIORITIES, URGENT_PRIORITIES, Priority, SendQueue
+from gammamesh.protocol.link.queue import (
+    BULK_PRIORITIES,
+    URGENT_PRIORITIES,
+    Item,
+    Priority,
+    SendQueue,
+)
 
 INFINITY = math.inf
 MIN_BULK_FRAME_BYTES = 70
@@ -82,6 +88,7 @@ class Transmitter:
         "_bytes_per_s",
         "_counter",
         "_create_builder",
+        "_cut_item",
         "_has_deferred_data",
         "_hello_retry_at",
         "_links",
@@ -111,6 +118,7 @@ class Transmitter:
         self.busy_until = self.bulk_paused_until = self._hello_retry_at = -INFINITY
         self.sent_bytes = self._counter = 0
         self._has_deferred_data = self._was_urgent = False
+        self._cut_item: Item | None = None
         self._address = address
         self._bytes_per_s = bytes_per_s
         self._nonce_source = nonce_source
@@ -310,7 +318,14 @@ class Transmitter:
         if not (is_urgent or gap_bytes or due_link):
             return None
         packer = self._start_frame(gap_bytes or MAX_FRAME_BYTES)
+        # A message of several frames continues behind what waits for other peers.
+        packer.yielding_item = self._cut_item
         self._add_messages(packer, URGENT_PRIORITIES, now)
+        if self._cut_item:
+            packer.yielding_item = None
+            for priority in URGENT_PRIORITIES:
+                packer.add_items(priority)
+        self._cut_item = packer.cut_item
         if gap_bytes:
             packer.can_overrun = self._was_urgent or gap_end == INFINITY
             self._add_messages(packer, BULK_PRIORITIES, now)
