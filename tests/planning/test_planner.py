@@ -16,10 +16,12 @@ from gammamesh.model.config import Config, PlannerConfig
 from gammamesh.model.errors import InputError
 from gammamesh.planning.deployment.plan_files import read_process_plan, write_deployment
 from gammamesh.planning.deployment.planner import pack_replicas, plan_deployment, plan_network
-from gammamesh.planning.topology.geometry import label_components
+from gammamesh.planning.topology.geometry import get_points, label_components
 from gammamesh.planning.topology.network import list_active_specs
+from gammamesh.planning.topology.region_topology import plan_topology
 from gammamesh.planning.topology.regions import plan_regions
 from gammamesh.planning.topology.routes import list_fragile_detectors, measure_depths, measure_tree
+from gammamesh.protocol.mesh.downlink import BUSY_SLOT_COUNT
 from gammamesh.simulator.ground_truth.layouts import generate_site
 from tests.planning.invariants import check_processes, check_rectangles
 from tests.planning.sites import UNEVEN_SITES, build_lattice, build_site
@@ -214,3 +216,16 @@ def test_damaged_plan_file_is_refused(tmp_path, offset, expected_message):
 def test_reading_a_plan_does_not_import_the_planner():
     program = "import sys, gammamesh.planning.deployment.plan_files; print('scipy' in sys.modules)"
     assert subprocess.check_output([sys.executable, "-c", program], text=True) == "False\n"
+
+
+def test_no_head_of_a_harbor_is_planned_to_be_busy():
+    """Heads that were chosen by distance alone left 39 detectors of a pier behind one."""
+    config = PlannerConfig()
+    for layout in plan_regions(generate_site("harbor", 5000, 5_240_003), config):
+        parents = plan_topology(get_points(list_active_specs(layout)), config).parents
+        loads = Counter()
+        for detector in range(len(parents)):
+            while detector >= 0:
+                loads[detector] += 1
+                detector = parents[detector][0]
+        assert max(loads.values()) < BUSY_SLOT_COUNT

@@ -29,7 +29,7 @@ def add_heads(
     costs: Matrix, in_range: NDArray[np.bool_], roots: list[list[int]], config: PlannerConfig
 ) -> None:
     """Extend `roots`, each node's linked detectors. `in_range` has a row for each node."""
-    if _has_shared_heads(config):
+    if has_shared_heads(config):
         _add_shared_heads(costs, in_range, roots, config.node_link_count)
     else:
         _add_own_heads(costs, in_range, roots, config.node_link_count)
@@ -47,12 +47,12 @@ def add_spare_heads(
     A spare is in range of all nodes. It is a head only while its planned relay is dead or busy, or
     it has several children. The spares cover the region without the heads in `roots`.
     """
-    if _has_shared_heads(config):
+    if has_shared_heads(config):
         is_common = np.broadcast_to(in_range.all(axis=0), in_range.shape)
         _add_shared_heads(costs, is_common, linked, 2 * config.node_link_count, set().union(*roots))
 
 
-def _has_shared_heads(config: PlannerConfig) -> bool:
+def has_shared_heads(config: PlannerConfig) -> bool:
     """One shared head would be a single point of failure."""
     return config.node_link_count > 1 and not config.spread_nodes
 

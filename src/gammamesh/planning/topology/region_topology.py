@@ -12,7 +12,20 @@ from scipy.spatial.distance import cdist
 
 from gammamesh.model.config.planner import PlannerConfig
 from gammamesh.planning.topology.geometry import Points
-from gammamesh.planning.topology.nodes import Matrix, add_heads, add_spare_heads, place_nodes
+from gammamesh.planning.topology.nodes import (
+    Matrix,
+    add_heads,
+    add_spare_heads,
+    has_shared_heads,
+    place_nodes,
+)
+from gammamesh.planning.topology.route_tree import (
+    Tree,
+    balance_heads,
+    build_balanced_tree,
+    grow_tree,
+    trace_routes,
+)
 
 MIN_LINK_COUNT = 10
 """All 10 peers are among a random 30% of failed detectors with probability 6e-6."""
@@ -22,8 +35,6 @@ MAX_RELAY_LINK_COUNT = 24
 """Applies instead to the links that give a deeper detector a choice of relays."""
 UPLINK_CHOICE_COUNT = 3
 SPARE_CHOICE_COUNT, MAX_SPARE_LOAD = 2, 16
-MAX_BALANCED_SLOT_COUNT = 15
-"""A head with more detectors behind it gives some to other heads, where the ranges allow."""
 EDGE_NEIGHBOR_COUNT = 20
 """A detector with fewer detectors in range is at a region's edge, or on a quay."""
 
@@ -36,14 +47,6 @@ class Topology(NamedTuple):
 
     node_positions: list[tuple[float, float]]
     parents: list[list[int]]
-
-
-class Tree(NamedTuple):
-    """Each detector's parent, hop count and fusion node rank. Depth 0 means no route."""
-
-    parents: list[int]
-    depths: list[int]
-    ranks: list[int]
 
 
 @dataclass(frozen=True)
@@ -77,6 +80,8 @@ def complete_topology(
     ]
     roots = [[head for head in heads if existing.parents[head][0] < 0] for heads in linked]
     add_heads(graph.costs, in_range, roots, config)
+    if has_shared_heads(config) and not any(existing.parents):
+        balance_heads(graph.neighbors, roots, set(np.flatnonzero(in_range.all(axis=0)).tolist()))
     linked = [
         list(dict.fromkeys(heads + others)) for heads, others in zip(roots, linked, strict=True)
     ]
@@ -105,84 +110,6 @@ def build_range_graph(points: Points, range_m: float) -> RangeGraph:
     return RangeGraph(neighbors, costs)
 
 
-def _grow_tree(
-    graph: RangeGraph, roots: list[list[int]], links: list[set[int]], tree: Tree
-) -> Tree:
-    """Attach the detectors of depth 0 in `tree`, level by level, each to the least loaded relay.
-
-    A relay that the detector already has in `links` is preferred to a new one. A detector that is
-    linked to several nodes takes the highest rank, which is the least likely to lead.
-    """
-    parents, depths, ranks = tree
-    for rank, linked in reversed(list(enumerate(roots))):
-        for root in linked:
-            if depths[root] != 1:
-                parents[root], depths[root], ranks[root] = ~rank, 1, rank
-    child_counts = [0] * len(parents)
-    for parent, depth in zip(parents, depths, strict=True):
-        if depth > 1:
-            child_counts[parent] += 1
-    pending = [detector for detector, depth in enumerate(depths) if not depth]
-    level = 1
-    while pending and level <= max(depths):
-        choices = {
-            detector: [peer for peer in graph.neighbors[detector] if depths[peer] == level]
-            for detector in pending
-        }
-        for detector in sorted(pending, key=lambda detector: len(choices[detector])):
-            if relays := choices[detector]:
-                linked_relays = [peer for peer in relays if peer in links[detector]]
-                parent = min(linked_relays or relays, key=child_counts.__getitem__)
-                child_counts[parent] += 1
-                parents[detector], depths[detector] = parent, level + 1
-                ranks[detector] = ranks[parent]
-        pending = [detector for detector in pending if not depths[detector]]
-        level += 1
-    return tree
-
-
-def _move_subtree(graph: RangeGraph, tree: Tree) -> bool:
-    """Move a subtree from an overloaded head to a less loaded one. Return whether there was one.
-
-    Levels are filled without regard to what lies behind them, such as a pier.
-    """
-    parents, depths, ranks = tree
-    order = sorted(range(len(parents)), key=depths.__getitem__)
-    heads, sizes = list(range(len(parents))), [1] * len(parents)
-    for detector in order:
-        if depths[detector] > 1:
-            parent = parents[detector]
-            heads[detector], ranks[detector] = heads[parent], ranks[parent]
-    for detector in reversed(order):
-        if depths[detector] > 1:
-            sizes[parents[detector]] += sizes[detector]
-    moves = [
-        (sizes[detector] * (sizes[head] - sizes[heads[peer]] - sizes[detector]), detector, peer)
-        for detector, head in enumerate(heads)
-        if sizes[head] > MAX_BALANCED_SLOT_COUNT and depths[detector] > 1
-        for peer in graph.neighbors[detector]
-        if depths[peer] == depths[detector] - 1
-    ]
-    # The first item is half the fall in the sum of the squared loads.
-    gain, detector, peer = max(moves, default=(0, 0, 0))
-    if gain > 0:
-        parents[detector] = peer
-    return gain > 0
-
-
-def _trace_routes(existing: list[list[int]]) -> Tree:
-    """Return the part of the tree of first-ranked links that still reaches a fusion node."""
-    tree = Tree([0] * len(existing), [0] * len(existing), [0] * len(existing))
-    for detector in range(len(existing)):
-        ancestor, depth = detector, 0
-        while ancestor >= 0 and existing[ancestor] and depth <= len(existing):
-            ancestor, depth = existing[ancestor][0], depth + 1
-        if ancestor < 0:
-            tree.parents[detector], tree.depths[detector] = existing[detector][0], depth
-            tree.ranks[detector] = ~ancestor
-    return tree
-
-
 def _link_detectors(
     graph: RangeGraph,
     roots: list[list[int]],
@@ -203,9 +130,10 @@ def _link_detectors(
         if peer >= 0:
             links[peer].add(detector)
 
-    tree = _grow_tree(graph, roots, links, _trace_routes(existing))
-    while not any(existing) and _move_subtree(graph, tree):
-        pass
+    if any(existing):
+        tree = grow_tree(graph.neighbors, roots, links, trace_routes(existing))
+    else:
+        tree = build_balanced_tree(graph.neighbors, roots)
     for detector, parent in enumerate(tree.parents):
         add_uplink(detector, parent)
         uplinks[detector] += existing[detector]
@@ -221,7 +149,8 @@ def _link_detectors(
         ]
         survivors = [[] if rank == failed else linked for rank, linked in enumerate(roots)]
         repaired = Tree(list(tree.parents), depths, list(tree.ranks))
-        for detector, parent in enumerate(_grow_tree(graph, survivors, links, repaired).parents):
+        grow_tree(graph.neighbors, survivors, links, repaired)
+        for detector, parent in enumerate(repaired.parents):
             if parent != tree.parents[detector]:
                 add_uplink(detector, parent)
     _add_backup_links(graph, tree, links)
