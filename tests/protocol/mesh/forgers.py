@@ -66,6 +66,16 @@ class CountInjector(Forger):
             )
 
 
+class StatusInjector(CountInjector):
+    """Also claims each second that `target_slot` is starting, and will send its counts unasked."""
+
+    def record_count(self, count, now, age_s=0.0):
+        super().record_count(count, now, age_s)
+        if self.target_slot is not None:
+            status = uplink.Status(self.target_slot, False, None)
+            self._transmitter.urgent.add_records([uplink.encode_status_record(status)])
+
+
 class DiscardingRelay(Forger):
     """Discards the odd seconds of `target_slot`, and the requests for them."""
 

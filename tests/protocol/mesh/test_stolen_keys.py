@@ -55,6 +55,13 @@ def test_injected_counts_displace_no_true_count(tags, is_spread):
     assert region.measure_delays(20, 65).max() < 10
 
 
+def test_injected_statuses_stop_no_request():
+    region, relay, child = forgers.start_region(forgers.StatusInjector)
+    region.detectors[child].target_slot = relay
+    region.run_for(40)
+    assert region.measure_delays(20, 45).max() < 10
+
+
 def test_a_guessed_tag_of_a_single_count_is_almost_never_right():
     """With 4-bit tags, about 200 of these 3,000 first guesses entered the log."""
     plans, random = plan_region(3, 3, 100.0), Random(0)
