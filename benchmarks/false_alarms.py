@@ -1,14 +1,14 @@
-"""Count the false alarms of `campaign false-alarm`'s showers, and the episodes that came close.
+"""Count the false alarms of `campaign false-alarm` in under half of its time, and the near misses.
 
-python benchmarks/false_alarms.py [--first-seed 905000] [--seeds 49] [--workers 4]
+OPENBLAS_NUM_THREADS=1 python benchmarks/false_alarms.py [--first-seed 905000] [--seeds 49]
 
-49 seeds are one city-week of showers, in a quarter of the campaign's time: each shower is scored in
-full, and the dry time between two only passes through the background model. An episode's margin is
-the most by which one of its candidates exceeded both the alarm and the corroboration threshold.
+49 seeds are one city-week. Each shower and each fault is scored in full. The dry time without a
+fault only passes through the background model, so the alarms of counting noise are scaled up from
+the dry time that was scored. An episode's margin is the most by which one of its candidates
+exceeded both the alarm and the corroboration threshold.
 """
 
 import argparse
-import dataclasses
 import itertools
 import math
 from multiprocessing import Pool
@@ -24,22 +24,35 @@ from gammamesh.engine.state_codec import encode_state
 from gammamesh.evaluation.composed.campaigns import GROUND_TRUTHS, compose_scenario
 from gammamesh.model.config.detection import DetectionConfig
 from gammamesh.replay.network import OfflineNetwork, calibrate_regions
-from gammamesh.simulator.composed.events import CALIBRATION_S, Shower
+from gammamesh.simulator.composed.counters import ReportedCounts
+from gammamesh.simulator.composed.events import CALIBRATION_S, DRYING_S, CounterFault, Shower
 from gammamesh.simulator.composed.sites import CITY_DETECTOR_COUNT, SiteLayout
 
 CONFIG = DetectionConfig()
 BIN_S = 16 * PAGE_S
 LEAD_S, TAIL_S = 1200, 10_000
-"""The engine runs in full from this long before a shower until this long after it."""
+"""The engine runs in full from this long before a shower or a fault until this long after it."""
 
 EPISODE_S, EPISODE_M = 3600, 120
+FAULT_REACH_M = 100
 MARGINS_NATS = (-8, -6, -4, -2, 0)
+CAUSES = "fault", "rain", "noise"
 
 
 class Sample(NamedTuple):
     margin_nats: float
     time_s: int
     point: tuple[float, float]
+
+
+class SeedResult(NamedTuple):
+    """`dry_weeks` of the seed's `weeks` were scored for noise. Each list entry has its cause."""
+
+    seed: int
+    weeks: float
+    dry_weeks: float
+    incidents: list[tuple[str, int, tuple[float, float]]]
+    episodes: list[tuple[str, Sample]]
 
 
 def draw_dry_totals(ground_truth, edges_s, generator):
@@ -68,14 +81,26 @@ def learn_dry_time(monitor, edges_s, totals):
     return encode_state(replace(state, pages={}, late_pages=[], open_cells=[]))
 
 
+def list_scored_spans(scenario):
+    """Return the disjoint spans that hold all events of `scenario`, in time order."""
+    spans = []
+    for event in sorted(scenario.events, key=lambda event: event.first_s):
+        end_s = min(event.end_s + TAIL_S, scenario.end_s)
+        if spans and event.first_s - LEAD_S <= spans[-1][1]:
+            spans[-1][1] = max(spans[-1][1], end_s)
+        else:
+            spans.append([max(event.first_s - LEAD_S, CALIBRATION_S), end_s])
+    return spans
+
+
 def list_incidents(scenario, ground_truth, generator):
-    """Return the id of each incident, with the start of the network that raised it."""
+    """Return the first second and position of each incident."""
     time_s = start_s = CALIBRATION_S // PAGE_S * PAGE_S
-    counts = ground_truth.generate_counts(0, time_s)
-    states = calibrate_regions(scenario.layouts, CONFIG, counts)
-    network, incidents = OfflineNetwork(scenario.layouts, CONFIG, states), set()
-    for shower in scenario.events:
-        edges_s = np.arange(time_s, shower.first_s - LEAD_S, BIN_S)
+    detectors = ReportedCounts(scenario, ground_truth)
+    states = calibrate_regions(scenario.layouts, CONFIG, detectors.generate_counts(0, time_s))
+    network, incidents = OfflineNetwork(scenario.layouts, CONFIG, states), {}
+    for first_s, span_end_s in list_scored_spans(scenario):
+        edges_s = np.arange(time_s, first_s, BIN_S)
         if len(edges_s) > 1:
             totals = draw_dry_totals(ground_truth, edges_s, generator)
             states = [
@@ -84,20 +109,42 @@ def list_incidents(scenario, ground_truth, generator):
             ]
             network = OfflineNetwork(scenario.layouts, CONFIG, states)
             time_s = start_s = int(edges_s[-1])
-        while time_s < shower.end_s + TAIL_S:
+        while time_s < span_end_s:
             end_s = (time_s // BIN_S + 1) * BIN_S
-            decisions = network.process_counts(time_s, ground_truth.generate_counts(time_s, end_s))
-            incidents |= {(start_s, s.incident) for d in decisions for s in d.sources}
+            for item in network.process_counts(time_s, detectors.generate_counts(time_s, end_s)):
+                for source in item.sources:
+                    point = source.x_m, source.y_m
+                    incidents.setdefault((start_s, source.incident), (item.time_s, point))
             time_s = end_s
-    return incidents
+    return list(incidents.values())
+
+
+def find_cause(scenario, time_s, point):
+    """Return the entry of CAUSES for an alarm at `point` in the second `time_s`."""
+    distances_m = np.hypot(scenario.site.x_m - point[0], scenario.site.y_m - point[1])
+    events = [e for e in scenario.events if e.first_s <= time_s < e.end_s + DRYING_S]
+    if any(
+        isinstance(e, CounterFault) and distances_m[list(e.columns)].min() < FAULT_REACH_M
+        for e in events
+    ):
+        return "fault"
+    return "rain" if any(isinstance(event, Shower) for event in events) else "noise"
+
+
+def measure_scored_dry_share(scenario):
+    """Return the share of the dry time of `scenario` that `list_scored_spans` holds."""
+    is_dry, is_scored = np.ones(scenario.end_s, bool), np.zeros(scenario.end_s, bool)
+    for shower in scenario.list_events(Shower):
+        is_dry[shower.first_s : shower.end_s + DRYING_S] = False
+    for first_s, end_s in list_scored_spans(scenario):
+        is_scored[first_s:end_s] = True
+    return float(is_scored[is_dry].mean())
 
 
 def run_seed(seed):
-    """Return the seed's share of a city-week, its number of incidents, and its episodes."""
     worlds = list(itertools.product(SiteLayout, GROUND_TRUTHS.values()))
     layout, build_ground_truth = worlds[seed % len(worlds)]
     scenario = compose_scenario("false-alarm", layout, seed)
-    scenario = dataclasses.replace(scenario, events=tuple(scenario.list_events(Shower)))
     samples, measure_margins = [], AlarmTest.measure_alarm_margins
 
     def record_margins(alarm_test, candidate, fit):
@@ -117,7 +164,27 @@ def run_seed(seed):
             for other in episodes
         ):
             episodes.append(sample)
-    return len(scenario.site.ids) / CITY_DETECTOR_COUNT, len(incidents), episodes
+    weeks = len(scenario.site.ids) / CITY_DETECTOR_COUNT
+    return SeedResult(
+        seed,
+        weeks,
+        weeks * measure_scored_dry_share(scenario),
+        [(find_cause(scenario, *incident), *incident) for incident in incidents],
+        [(find_cause(scenario, item.time_s, item.point), item) for item in episodes],
+    )
+
+
+def print_totals(results):
+    for cause in CAUSES:
+        weeks = sum(item.dry_weeks if cause == "noise" else item.weeks for item in results)
+        count = sum(incident[0] == cause for item in results for incident in item.incidents)
+        margins = [e.margin_nats for item in results for name, e in item.episodes if name == cause]
+        episode_counts = [sum(margin > limit for margin in margins) for limit in MARGINS_NATS]
+        print(
+            f"{cause}: {count} incidents in {weeks:.2f} city-weeks; "
+            f"episodes above {MARGINS_NATS} nats: {episode_counts}",
+            flush=True,
+        )
 
 
 def main() -> None:
@@ -126,16 +193,14 @@ def main() -> None:
     parser.add_argument("--seeds", type=int, default=49)
     parser.add_argument("--workers", type=int, default=4)
     arguments = parser.parse_args()
-    seeds = range(arguments.first_seed, arguments.first_seed + arguments.seeds)
+    seeds, results = range(arguments.first_seed, arguments.first_seed + arguments.seeds), []
     with Pool(arguments.workers) as pool:
-        weeks, incident_counts, episodes = zip(*pool.map(run_seed, seeds, 1), strict=True)
-    for seed, seed_episodes in zip(seeds, episodes, strict=True):
-        for margin, time_s, (x_m, y_m) in seed_episodes:
-            print(f"seed {seed}: {margin:+.1f} nats at {time_s} s, ({x_m:.0f}, {y_m:.0f})")
-    print(f"{sum(incident_counts)} incidents in {sum(weeks):.2f} city-weeks")
-    margins = np.array([episode.margin_nats for episode in itertools.chain(*episodes)])
-    for margin in MARGINS_NATS:
-        print(f"episodes above {margin:+d} nats: {(margins > margin).sum()}")
+        for result in pool.imap(run_seed, seeds):
+            results.append(result)
+            print(f"seed {result.seed}: incidents {result.incidents}")
+            for cause, (margin, time_s, (x_m, y_m)) in result.episodes:
+                print(f"  {cause}: {margin:+.1f} nats at {time_s} s, ({x_m:.0f}, {y_m:.0f})")
+            print_totals(results)
 
 
 if __name__ == "__main__":

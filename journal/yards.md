@@ -172,3 +172,27 @@ below fcaf8eb's on the same counts, in two trials that were compared; the cause 
 A single stack of 35 m left 2% of a region of 64 detectors covered, where 45% had been. Its own low levels were recorded as two further sites, and three sites make the margin positive
 everywhere. A level that a standing obstruction explains is no longer a site. Beyond 2 spacings, a site now adds at most 0.2 of the margin, so that one alone slows no alarm there:
 the margin had been positive to 115 m. The same region keeps 31 to 34% covered.
+
+## A lower margin while the onset is young
+
+Beside one seen stack, 26 of 40 target sources had no alarm in 900 s, while none of 120 unseen departures alarmed. Without any seen stack, 42 of those 120 did.
+
+My first change was half the margin beside a single site, 3.3 nats. It found 24 of the 40 instead of 14, and no departure of the 120 alarmed. But two existing cases did, and one of them
+still at 5.5 nats: its lead crept up for 400 to 900 s. Sources gain theirs early, so the margin is now lower only until the deadline, and in any yard. These are declared yards, with one ship in five departures (seeds from 5121000):
+
+| Margin until 90 s | Target sources of 60: within 90 s; within 180 s | Unseen departures of 300 that alarm |
+|---|---|---|
+| 6.9 nats | 20; 23 | 0 |
+| 4.4 nats | 32; 34 | 1 |
+| 4 nats (chosen) | 35; 39 | not run |
+| 3.5 nats | 40; 46 | not run; 1 of the 8 in `test_yards.py` |
+| 3 nats | 43; 47 | 1 |
+
+The remembered departure of a seen stack keeps its 6.9 nats. The other sources tie with a departure or a faulty detector, and none of them is `clear`.
+
+Two attempts gained nothing, and were not kept.
+
+- **A gradual rise as evidence of a departure.** Stacks take 10 to 600 s to leave, so I added the odds of a ramp to the margin. The same 42 of 120 alarmed: at the alarm's 21 nats, a ramp
+  leads a step by under 3. The study's third row needs the true ramp and sources that never have one. So the target of a third of the alarms in an undeclared yard is missed:
+  a source and a first unseen departure have the same counts, and only a declaration or earlier sightings can give the odds.
+- **No seen stack's deficit as evidence of an unseen one.** That counts it twice, but removing it found 25 sources instead of 24.
