@@ -51,7 +51,7 @@ from gammamesh.region.timeline import correct_decision
 HISTORY_ENTRY_COUNT = 64
 HISTORY_MARGIN_S = 2.0
 """Replicas apply an entry at slightly different times."""
-TAKEOVER_HISTORY_S = 6.0
+TAKEOVER_HISTORY_S = 8.0
 """A new sender repeats the counts of this long, which the previous one may not have sent."""
 ACK_LEAD_S = 0.1
 """The counts leave this long after their entry is applied, so that a follower's ack goes first."""
@@ -70,7 +70,7 @@ STATE_INTERVAL_S = 7.0
 """The whole state is broadcast at most this often, while the neighbors' sessions start."""
 CONTEXT_BYTES_PER_S = 25
 """A context that keeps changing takes at most this much of the radio."""
-SESSION_DELAY_S, SESSION_INTERVAL_S = 40.0, 6.0
+SESSION_DELAY_S, SESSION_INTERVAL_S = 75.0, 6.0
 """A replica opens its sessions with the neighbors this late and slowly, before it has to send."""
 
 

@@ -12,7 +12,7 @@ from gammamesh.model.errors import ProtocolError
 from gammamesh.protocol.link.port import Priority, Radio
 from gammamesh.region import messages
 
-MAX_SILENCE_S = 3.5
+MAX_SILENCE_S = 5.5
 NOTICE_LIFETIME_S = 4.0
 NOTICE_INTERVAL_S = 0.9
 

@@ -46,7 +46,7 @@ DROP_TIMEOUT_S = 25.0
 """A halo counts as dropped once no message has been accepted for this long."""
 REQUEST_INTERVAL_S, MAX_REQUEST_INTERVAL_S = 3.5, 10.0
 """The interval grows by the first value with each request that is not answered."""
-START_DELAY_S, LAYOUT_DELAY_S = 20.0, 9.0
+START_DELAY_S, LAYOUT_DELAY_S = 45.0, 9.0
 """The first request waits this long for the sender's session, and then for its whole state."""
 PIN_INTERVAL_S = 40.0
 """Pins only hold back expiry, so a request for nothing else is rare, unless it continues one."""

@@ -40,7 +40,7 @@ from gammamesh.region.pending import PendingReadings
 MAX_DATAGRAM_BYTES = 200
 MIN_KEPT_ENTRY_COUNT = 64
 DIGEST_BYTES, MIN_SAVED_BYTES = 7, 8
-MAX_REQUESTED_SHARE, SHARE_DECAY = 0.7, 1 / 32
+MAX_REQUESTED_SHARE, SHARE_DECAY = 0.7, 1 / 8
 """Entries carry their counts while the followers together request more than this share of them.
 
 The share is a running mean. It decays meanwhile, so that a reference is tried again.
