@@ -6,7 +6,8 @@ import pytest
 
 from gammamesh.consensus import limits
 from gammamesh.consensus.limits import SizeLimits
-from gammamesh.consensus.messages import SnapshotChunk, decode_message
+from gammamesh.consensus.messages import Probe, SnapshotChunk, decode_message, encode_message
+from gammamesh.consensus.node import Role
 from gammamesh.consensus.types import Entry, StoredState, create_empty_state
 from gammamesh.model.reading import LOG_START, LogPosition
 from gammamesh.model.status import ReplicaState
@@ -104,6 +105,16 @@ def test_commits_resume_after_the_leader_dies(replica_count):
     group, leader, _ = start_group(replica_count)
     group.kill(leader)
     assert group.run_until_commit(5)
+
+
+def test_a_request_for_a_pre_vote_grants_one_to_a_better_log():
+    group, leader, (first, second) = start_group()
+    group.kill(leader)
+    group.isolate(first)
+    group.run_for(4)
+    probe = Probe(0, LOG_START, is_pre_vote=True)
+    group.nodes[first].receive(second, encode_message(probe), group.now)
+    assert group.nodes[first].role is Role.CANDIDATE
 
 
 def test_long_entry_causes_no_election():

@@ -15,3 +15,16 @@ def test_an_acknowledged_entry_that_a_snapshot_has_dropped_is_sent_again():
     assert stream.has_unsent_data
     append = stream.build_message({})
     assert (append.previous, len(append.entries)) == (LogPosition(1, 4), 1)
+
+
+def test_both_reported_gaps_are_sent_and_not_the_entries_between_them():
+    log = RaftLog(StoredState(1, LOG_START, [Entry(index, 1, b"entry") for index in range(1, 10)]))
+    stream = FollowerStream(log, DEFAULT_SIZE_LIMITS, lambda: None, 0.0)
+    reject = Reject(1, LogPosition(1, 1), 2, False, next_gap=(6, 7))
+    spans = []
+    for _ in range(3):
+        stream.receive_reject(reject, 1.0)
+        if stream.has_unsent_data:
+            append = stream.build_message({})
+            spans.append((append.previous.log_index + 1, len(append.entries)))
+    assert spans == [(2, 1), (6, 2)]

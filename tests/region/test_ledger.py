@@ -35,7 +35,9 @@ def test_ledger_matches_a_set_of_readings(step_list):
         )
         new_floors = [(slot, time_s - age_s) for slot, age_s in floor_ages.items()]
         entry = leader.append_packed(time_s, pack_readings(readings), new_floors)
-        follower = Ledger.from_state(follower.export_state())
+        state = follower.export_state()
+        assert Ledger.from_state(follower.export_compact_state()).export_state() == state
+        follower = Ledger.from_state(state)
         assert follower.apply(entry) == readings
         held |= {(slot, second): count for slot, second, count in readings}
         for slot, floor_s in new_floors:

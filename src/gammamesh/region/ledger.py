@@ -80,6 +80,12 @@ class _State(msgspec.Struct, array_like=True):
     scoring_lag: ScoringLag | None = None
 
 
+class _CompactState(_State, array_like=True):
+    """For the radio. `hole_steps` replaces `holes` with the differences of their bounds."""
+
+    hole_steps: list[int] = []
+
+
 class Ledger:
     """The state after some log prefix.
 
@@ -107,13 +113,14 @@ class Ledger:
     def from_state(cls, state: bytes | None) -> "Ledger":
         ledger = cls()
         if state:
-            fields = msgspec.msgpack.decode(zlib.decompress(state), type=_State)
+            fields = msgspec.msgpack.decode(zlib.decompress(state), type=_CompactState)
             ledger.time_s, ledger.evidence_time_s = fields.time_s, fields.evidence_time_s
             ledger.reading_total = fields.reading_total
             ledger.timeline, ledger.forks = fields.timeline, fields.forks
             ledger.term_ends, ledger.scoring_lag = fields.term_ends, fields.scoring_lag
             ledger._heads = np.array(fields.heads, np.int64)
-            ledger._holes = np.array(fields.holes, np.int64).reshape(-1, 2)
+            bounds = fields.holes or np.cumsum(fields.hole_steps, dtype=np.int64)
+            ledger._holes = np.array(bounds, np.int64).reshape(-1, 2)
             ledger._count_models = np.array(fields.count_models, np.int64).T.copy()
         return ledger
 
@@ -123,7 +130,16 @@ class Ledger:
         return ledger
 
     def export_state(self) -> bytes:
-        fields = _State(
+        return zlib.compress(msgspec.msgpack.encode(self._build_state()))
+
+    def export_compact_state(self) -> bytes:
+        """After outages, it has a fifth of the size of `export_state`. It is never stored."""
+        values = msgspec.structs.asdict(self._build_state()) | {"holes": []}
+        hole_steps = np.diff(self._holes.ravel(), prepend=0).tolist()
+        return zlib.compress(msgspec.msgpack.encode(_CompactState(**values, hole_steps=hole_steps)))
+
+    def _build_state(self) -> _State:
+        return _State(
             self.time_s,
             self.evidence_time_s,
             self.reading_total,
@@ -135,7 +151,6 @@ class Ledger:
             self.term_ends,
             self.scoring_lag,
         )
-        return zlib.compress(msgspec.msgpack.encode(fields))
 
     def get_head(self, slot: int) -> int:
         """Return the newest second that is held or declared lost, or -1."""
