@@ -44,7 +44,7 @@ def test_a_neighbor_keeps_the_readings_of_an_alarm_that_it_missed(fault):
     start_s = math.ceil(cluster.time_s)
     cluster.world.add_source(
         SourceTruth(
-            x_m=spec.x_m + 5, y_m=spec.y_m + 5, strength_cps=20, start_s=start_s, end_s=start_s + 40
+            x_m=spec.x_m + 5, y_m=spec.y_m + 5, strength_cps=10, start_s=start_s, end_s=start_s + 40
         )
     )
     addresses = [[node.address for node in nodes] for nodes in cluster.nodes]

@@ -53,6 +53,10 @@ HISTORY_MARGIN_S = 2.0
 """Replicas apply an entry at slightly different times."""
 TAKEOVER_HISTORY_S = 8.0
 """A new sender repeats the counts of this long, which the previous one may not have sent."""
+TAKEOVER_SESSION_TIMEOUT_S = 15.0
+"""It first waits this long for its sessions, and then also repeats what it has sent before them."""
+MEMBERSHIP_DELAY_S = 2.5
+"""Broadcasts reach a peer about this long after its session has started."""
 ACK_LEAD_S = 0.1
 """The counts leave this long after their entry is applied, so that a follower's ack goes first."""
 MAX_IDLE_S = 5.0
@@ -122,6 +126,7 @@ class HaloPublisher:
         self._context, self._encoded_context = NeighborContext(), EMPTY_CONTEXT
         self._context_digest = self._sent_context_digest = compute_digest(EMPTY_CONTEXT)
         self._is_sender = False
+        self._took_over_at, self._last_session_at = math.inf, -math.inf
         self._due_at = self._state_due_at = math.inf
         self._state_allowed_at = self._pins_due_at = now
         self._context_allowed_at, self._session_at = now, now + SESSION_DELAY_S
@@ -133,7 +138,10 @@ class HaloPublisher:
 
     def handle_session(self, now: float) -> None:
         """The neighbor may have restarted, so the sender repeats its whole state soon."""
-        self._state_due_at = min(self._state_due_at, max(now + 1, self._state_allowed_at))
+        self._last_session_at = now
+        self._state_due_at = min(
+            self._state_due_at, max(now + MEMBERSHIP_DELAY_S, self._state_allowed_at)
+        )
 
     def record_readings(self, readings: PackedReadings, now: float) -> None:
         if self._peers:
@@ -163,8 +171,10 @@ class HaloPublisher:
         self._open_next_session(now)
         is_sender &= log_time is not None
         if is_sender and not self._is_sender:
-            self._unsent = self._join_history(now - TAKEOVER_HISTORY_S, now)
+            self._unsent, self._took_over_at = NO_READINGS, now
         self._is_sender = is_sender
+        if is_sender:
+            self._repeat_takeover_history(now)
         if not is_sender:
             self._state_due_at = math.inf
         if log_time is not None and is_sender:
@@ -194,6 +204,15 @@ class HaloPublisher:
         self._radio.send(peer, payload, Priority.BACKFILL, now, reliable=True)
         if request.missing_s is not None and not has_backlog:
             self._send_history(peer, request.missing_s, update.sent_s, now)
+
+    def _repeat_takeover_history(self, now: float) -> None:
+        if self._took_over_at == math.inf:
+            return
+        last_at = max(self._took_over_at, self._last_session_at + MEMBERSHIP_DELAY_S)
+        is_connected = now >= last_at and all(map(self._radio.has_session, self._peers))
+        if is_connected or now > self._took_over_at + TAKEOVER_SESSION_TIMEOUT_S:
+            history = self._join_history(self._took_over_at - TAKEOVER_HISTORY_S, last_at)
+            self._unsent, self._took_over_at = join_readings([history, self._unsent]), math.inf
 
     def _send_history(self, peer: int, span_s: Interval, site_s: int, now: float) -> None:
         first_at, last_at = (now - site_s + time_s for time_s in span_s)
