@@ -1,4 +1,4 @@
-# A failover waits for a follower that has just returned (open)
+# A failover waits for a follower that has just returned (a limit of Raft on this radio)
 
 **Found by** the independent tester of the core, as a lead: no reading was acknowledged for 22 and 24 s after a leader's kill, where 8 s are promised.
 Another node had been killed 63 s earlier.
@@ -25,5 +25,9 @@ which the election rule and the recovery of a lost disk rest, so it was not trie
 | Unchanged, measured again | 18 to 25 s |
 | A snapshot as soon as it is smaller than the missing entries (it has 2.2 to 2.4 kB) | 20 to 24 s |
 | Appends of 1,600 B in place of 400 B | 21 to 26 s |
+
+**With one transmitter a node** (2% loss, seeds 5252000 to 5252004), the kill 3, 12, 25 and 45 s after the return delays commits by 48 to 55, 25 to 33, 17 to 30 and 5 to 20 s.
+At 12 s the follower lacks 2.6 to 3.7 kB, which take 13 to 19 s at 200 B/s, after an election of 4 s. At 3 s it is not yet a voter, and also waits for the witnesses.
+A catch-up from both peers would halve the time in which this can happen, and leave the bound above as it is. Meanwhile the region reads `undecided`, and the detectors keep their readings.
 
 **Test.** `tests/region/test_lagging_follower.py`; the kill 12 s after the return is expected to fail.

@@ -11,7 +11,10 @@ On the virtual clock, with three sources:
 | 6, 8 and 12 | 10% | 9.7, 9.9 and 12.4 kB | 286, 235 and 241 s |
 | 12, with another seed | 10% | 11.8 kB | 321 s |
 
-**Attempt.** Storing the intervals as differences shrinks the last snapshot to 7.2 kB, but the node still needs 294 s.
-It was not adopted: a node of an earlier release could read neither that snapshot nor a repaired archive segment.
+**Fix.** With one transmitter a node, the last case first took 522 s, because the backfill left the catch-up 25 B/s. It now has a share of the leader's transmitter
+([raft-on-one-transmitter.md](raft-on-one-transmitter.md#catch-up)). A snapshot holds the intervals as differences, which takes 925 of them from 4,350 B to 900 B, and the
+snapshot from 11.0 to about 7.3 kB. The receiver stores the ledger in the old form, so no stored format changes. That case takes 245 s (seed 2, on which I worked).
 
-**Still open.** `tests/known_issues/test_open_snapshot.py`.
+**Not adopted.** LZMA saves 15% of the engine's state and 4% of the intervals, but the engine compresses its own state, which is also stored.
+
+**Tests.** `tests/known_issues/test_open_snapshot.py`, and the round trip in `tests/region/test_ledger.py`.

@@ -16,7 +16,9 @@ writers of one sequence, and could never say `clear`.
 **Cost.** A source that existed only in the gap is missed, and the engine treats the time since its checkpoint as an outage. The
 retry delay still grows, so a lasting cause leaves the region at `scoring_fault`, which pages, most of the time.
 
-**Not fixed.** The skipped seconds are never scored. [A fault that the checkpoint itself causes](bug-checkpoint-fault-stops-scoring.md) has a fix of its own.
+**Scoring the other seconds.** That skip left about 7 s unscored, although one entry had raised. A leader now first tries the usual rebuild without that entry's readings
+and without its second, and logs only those as the gap. A later leader takes the second from the `scoring_fault` decision. A bisection would find any cause, but needs about
+nine rebuilds, which is a minute on a slow node. The skip remains for causes that are not in one entry. [A fault that the checkpoint itself causes](bug-checkpoint-fault-stops-scoring.md) has a fix of its own.
 
-**Tests.** `test_readings_that_always_raise_*`, `test_an_incident_outlasts_*` and `test_a_source_whose_alarm_always_raises_*` in
+**Tests.** `test_readings_that_always_raise_*`, `test_a_brief_source_just_after_*`, `test_an_incident_outlasts_*` and `test_a_source_whose_alarm_always_raises_*` in
 `tests/region/test_scoring_fault.py`.

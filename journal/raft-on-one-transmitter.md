@@ -6,7 +6,7 @@ A leader sent each entry on a reliable stream to each follower, and answered eac
 entry leave nothing for anything else. The last commit with that protocol is 6ba5d802.
 
 The figures below are single simulated runs of 60 to 200 s with a region of 100 detectors (seeds 4750000 and 4750001), taken while the mesh was changing too. They
-ranked the options. `benchmarks/radio_targets.py` measures the result. A † marks what is only in the patch of the last section.
+ranked the options. `benchmarks/radio_targets.py` measures the result.
 
 ## Broadcast and repair
 
@@ -27,9 +27,9 @@ And a diverged follower that had acknowledged the common prefix could install an
 | The reference is the start of the entry; replies hold only counts, and ride with the next entry | 183 | 3.6 s |
 | References unless followers lack most counts | 181 | 3.1 s |
 | Repairs by reference too; only uncommitted entries are repeated | 172 | 3.2 s |
-| Parity in the reference † | 179, and followers 6 to 13 less | 3.0 s |
+| Parity in the reference | 179, and followers 6 to 13 less | 3.0 s |
 
-At 2% loss, the third row took the leader from 122 to 84 B/s. With eight neighbors at 10% loss, parity, with a longer timeout of the halo, † took the median commit from 5.3 to 2.6 s.
+At 2% loss, the third row took the leader from 122 to 84 B/s. With eight neighbors at 10% loss, parity, with a longer timeout of the halo, took the median commit from 5.3 to 2.6 s.
 
 - **Every fallback that costs more than what it replaces collapses under load.** A follower gave up on a reference after 4 s. The reply was only queued, the whole entry
   followed, and the queue grew. Requests now back off for about 20 s, and the leader does not queue a reply twice.
@@ -37,12 +37,12 @@ At 2% loss, the third row took the leader from 122 to 84 B/s. With eight neighbo
   radio was full, and it did not count that those cost more to repair. The leader now looks only at the share of counts that followers lack.
 - **Keys cost more than the model had them.** At 10% loss 30% of the readings miss their entry, and single late readings took up to 63 B in a self-contained list.
   Against the ledger they take about 25 B. A follower therefore keeps a ledger of keys alone, which runs ahead of an entry that waits for counts.
-- **Eight entries in ten needed a request at 10% loss,** where the model had 57%, because late readings are lost again independently. One Reed-Solomon code † serves both followers'
+- **Eight entries in ten needed a request at 10% loss,** where the model had 57%, because late readings are lost again independently. One Reed-Solomon code serves both followers'
   different losses without a round trip. It saves the leader nothing, but the followers' radios are as full, and a follower that waits also holds back the halo.
 - Repeating every entry that some follower had not acknowledged cost about 18 B/s, mostly for acknowledgements that were only late.
 - A leader that resigned for a follower with a later plan found that follower always one reference behind, so it could not win. The leader now pauses readings for up to 3 s first.
 
-Not built: followers that answer each other's requests, and a shorter election timeout.
+Not built: followers that answer each other's requests or send each other's catch-up, and a shorter election timeout.
 
 ## Desks
 
@@ -62,18 +62,50 @@ Changes are therefore broadcast too, and each frame of counts names the current 
 | The sender broadcasts the layout when sessions start | 40 to 55 s |
 
 The rest is the 24 handshakes of each node. Keys without sessions would avoid them, but would be a second mechanism, open to replays.
-A sender that was replaced once it lagged by 4 entries changed all the time at 10% loss, and each change made the neighbors request history. Silence is a steadier rule. †
+A sender that was replaced once it lagged by 4 entries changed all the time at 10% loss, and each change made the neighbors request history. Silence is a steadier rule.
 
-## Open: 10% loss with eight neighbors
+With eight neighbors at 10% loss, replicas that had heard no sender 20 s after a site's start asked the neighbors' other replicas, which opened all 24 sessions of each node
+while the mesh was starting too. They now wait 45 s. In one run (seed 5250001), the median commit in seconds 25 to 50 fell from 12.6 to 6.4 s, and in the next 25 s from 8.9 to 3.7 s.
+That exposed a gap: a new sender repeated its history before its sessions existed. It now waits for them.
 
-All three nodes of such a region stay at about 195 B/s, and a reading commits after 5 to 9 s at the median. Under a hotspot at that loss, the backlog did not drain in 600 s (2 runs).
+## Failover
 
-`experiments/lossy_shared_transmitter.patch` improves the first case. It is not applied, because it changes the timing of both settings and has passed only the
-tests of consensus, the desk link, the codecs and `test_shared_transmitter.py`, not the simulation's seeds. It has not been tried on the hotspot. It adds:
+Seconds from a leader's kill to the next commit of readings: 100 detectors, 10% loss, a minute after the start. These are the 12 seeds from 4760000, on which I tuned,
+and each row includes those above it. Every change reshuffles the losses, so a single maximum says little.
 
-- parity in references, and quicker requests for counts;
-- at most one confirmation for each desk in 1.8 s unless a reader waits, and long replies of decisions in idle air time;
-- a halo sender that changes on silence and not on lag, and a bound on the history that a node queues;
-- relative terms in the long form of an append, no repeats on a busy transmitter, and a slower recovery poll once every peer has answered.
+| Change | Median | Worst two |
+|---|---|---|
+| Before | 11.7 | 25.5, 31.4 |
+| Messages wait in consensus for a free transmitter; a catch-up that commits wait for is urgent; gaps are reported behind a waiting reference | 9.0 | 10.6, 14.0 |
+| A request for a pre-vote grants one; a term's first entry is whole | 8.6 | 17.8, 24.9 |
+| The buffer outlasts the term; two gaps in each report | 6.9 | 11.3, 14.8 |
 
-With it, the median commit was 2.6 s three minutes after a start (one run). The nodes were still at 187 to 195 B/s, of which 14 to 18 B/s were answers to neighbors.
+I expected the election to be the problem, and it took 3 to 6 s in every trace. The rest was a follower that lagged, and how it was served.
+
+- **The radio's queue sent stale copies.** Timers and appends queued a probe or an answer each, behind a frame of a second. One frame held three equal probes.
+- **A catch-up ran in idle air time even when nothing could commit without it.** Quick heartbeats and their reservations cut it into frames of 70 B, and 750 B took 18 s.
+- **The follower had nearly everything, and threw it away.** It lacked 4 entries and had buffered the next 18, but a new term emptied the buffer. The new leader then sent 2 kB,
+  because it had no references. A log that holds a position holds all earlier entries of that position's term, so the new leader's first append confirms them.
+  Every replica now keeps the counts of 64 entries, to answer requests for an earlier leader's references.
+
+That last rule is the only change of what a follower may append. The model check has a mutant that omits its comparison of terms, and finds the violation.
+The search with a rollback and a reference together is safe: 3,456,330 states, in 980 s and about 2 GB.
+
+The remaining tail is the channel. Five messages cross the one remaining pair of links in turn, and a burst stops each.
+
+## Catch-up
+
+A leader at 193 B/s gave a catch-up 5 B/s, so regions of five replicas did not recover in 300 s (seeds 4750035, 4701035). Rates of a snapshot at 2% loss, on seed 5:
+
+| A catch-up is sent | B/s |
+|---|---|
+| As bulk data, which the radio cuts to end before each entry, with a minimum share | 41 |
+| In whole frames behind urgent data, whenever the transmitter is idle | 68, but 25 while a backfill saturates the leader |
+| The same, in turn with urgent data, and at least every 3 s | The same, and about 50 under that backfill |
+
+Whole frames cost an entry up to 1.2 s. They also made followers ping, and the leader repeat entries whose answers were only late, which ate most of the gain at first.
+Pings now start at 2.2 s, and an entry is repeated only if no follower is spare.
+
+Half of the replies with counts were repeats, sent into the same burst that had lost the first. A follower now asks again only once it has heard the leader, and asks only for
+what the parity cannot supply. Beside a hotspot, 70% of the counts exceed the parity's symbols, so none is sent there. Replies still take about 60 B/s then, because they are
+coded without each detector's mean; that needs the ledger before each entry at the leader, and is not built.
