@@ -134,9 +134,9 @@ class Ledger:
 
     def export_compact_state(self) -> bytes:
         """After outages, it has a fifth of the size of `export_state`. It is never stored."""
-        values = msgspec.structs.asdict(self._build_state()) | {"holes": []}
-        hole_steps = np.diff(self._holes.ravel(), prepend=0).tolist()
-        return zlib.compress(msgspec.msgpack.encode(_CompactState(**values, hole_steps=hole_steps)))
+        state = _CompactState(**msgspec.structs.asdict(self._build_state()))
+        state.holes, state.hole_steps = [], np.diff(self._holes.ravel(), prepend=0).tolist()
+        return zlib.compress(msgspec.msgpack.encode(state))
 
     def _build_state(self) -> _State:
         return _State(
