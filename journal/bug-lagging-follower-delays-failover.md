@@ -27,7 +27,8 @@ which the election rule and the recovery of a lost disk rest, so it was not trie
 | Appends of 1,600 B in place of 400 B | 21 to 26 s |
 
 **With one transmitter a node** (2% loss, seeds 5252000 to 5252004), the kill 3, 12, 25 and 45 s after the return delays commits by 48 to 55, 25 to 33, 17 to 30 and 5 to 20 s.
-At 12 s the follower lacks 2.6 to 3.7 kB, which take 13 to 19 s at 200 B/s, after an election of 4 s. At 3 s it is not yet a voter, and also waits for the witnesses.
+At 12 s the follower lacks 2.6 to 3.7 kB, which take 13 to 19 s at 200 B/s, after an election of 4 s. At 3 s it is not yet a voter. Those runs cut its power, so it has no disk mark and first waits about 25 s for the witnesses, as after any reboot beside a dead node.
+That wait guards against a rolled-back disk, and is no limit of the radio.
 A catch-up from both peers would halve the time in which this can happen, and leave the bound above as it is. Meanwhile the region reads `undecided`, and the detectors keep their readings.
 
 **Test.** `tests/region/test_lagging_follower.py`; the kill 12 s after the return is expected to fail.

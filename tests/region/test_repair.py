@@ -1,12 +1,13 @@
 import contextlib
 from types import SimpleNamespace
 
+import numpy as np
 import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
 from gammamesh.evaluation.simulation.liveness import check_archives
-from gammamesh.evaluation.simulation.measurements import start_cluster
+from gammamesh.evaluation.simulation.measurements import list_reading_delays_s, start_cluster
 from gammamesh.model.address import get_replica_address
 from gammamesh.model.config import Config
 from gammamesh.model.config.radio import RadioConfig
@@ -140,18 +141,45 @@ def test_another_peer_continues_an_interrupted_segment():
     assert count_bytes_from(network, 0) < 0.7 * len(segment.data)
 
 
-def test_a_short_history_is_repaired_before_its_segment_closes():
-    cluster = start_cluster(seed=0, detector_count=25)
-    cluster.run_for(60)
+def replace_followers_disk(cluster):
+    """Return the follower once it has installed a snapshot, and so lacks the archive."""
     follower = next(node for node in cluster.nodes[0] if node is not cluster.find_leader(0))
     for node in cluster.nodes[0]:
         node.replica.raft.log.compact(node.replica.applied_position.log_index, tail_bytes=0)
     follower.replace_disk(None)
     follower.start()
-    assert cluster.run_until(lambda: follower.get_archive_gaps().log_indexes, 60)
+    assert cluster.run_until(lambda: follower.get_archive_gaps().log_indexes, 90)
+    return follower
+
+
+def test_a_short_history_is_repaired_before_its_segment_closes():
+    cluster = start_cluster(seed=0, detector_count=25)
+    cluster.run_for(60)
+    follower = replace_followers_disk(cluster)
     assert cluster.run_until(lambda: not any(follower.get_archive_gaps()), 60)
     assert follower.replica.applied_position.log_index < SEGMENT_ENTRY_COUNT
     check_archives(cluster)
+
+
+def test_a_repair_from_the_leader_hardly_delays_commits_at_10_percent_loss():
+    cluster = start_cluster(seed=0, loss_fraction=0.1)
+    cluster.run_for(120)
+    quiet_s, leader = cluster.time_s - 70, cluster.find_leader(0)
+    follower = replace_followers_disk(cluster)
+    (other,) = set(cluster.nodes[0]) - {leader, follower}
+    cluster.cut_links([follower.address], [other.address])
+    assert cluster.run_until(lambda: follower.replica.is_caught_up, 90)
+    cluster.run_for(20)
+    repair_s = cluster.time_s
+    cluster.run_for(70)
+    assert len(follower.replica._repair._transfers[leader.address].data) > 1000
+    quiet, repairing = (
+        np.percentile(
+            list_reading_delays_s(cluster, cluster.detectors.plans, start_s, start_s + 60), [50, 90]
+        )
+        for start_s in (quiet_s, repair_s)
+    )
+    assert (repairing <= quiet + np.array([0.8, 2.0])).all()
 
 
 def test_cited_segments_come_from_a_follower_once_it_has_applied_the_current_term():
