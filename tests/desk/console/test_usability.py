@@ -1,5 +1,7 @@
 """Controls can be reached, and texts say what an operator needs, on every size of screen."""
 
+import itertools
+
 import pytest
 from playwright.sync_api import expect
 
@@ -21,6 +23,11 @@ COVERED_CONTROLS_SCRIPT = """() =>
     })
     .map((control) => control.textContent)
 """
+CONTENT_EXTENTS_SCRIPT = """(elements) => elements.map((element) => {
+  const range = new Range();
+  range.selectNodeContents(element);
+  return [range.getBoundingClientRect().left, range.getBoundingClientRect().right];
+})"""
 
 
 def test_no_banner_line_covers_a_control_on_a_low_screen(screen):
@@ -44,6 +51,20 @@ def test_a_tall_banner_leaves_room_for_the_page_that_is_opened(screen, width, he
     screen.page.get_by_role("link", name="History").click()
     expect(screen.page.get_by_label("Search")).to_be_in_viewport(ratio=1)
     assert screen.page.locator("main").bounding_box()["height"] >= height / 2
+
+
+@pytest.mark.parametrize("width", [375, 1280, 1440])
+def test_six_counters_stand_apart_and_fit_the_screen(screen, width):
+    screen.publish(build_alarm_source())
+    screen.publish(build_alarm_source("1-2", y_m=600.0), region=1)
+    screen.desk.post_action("/api/incidents/1-2/disposition", disposition="innocent")
+    screen.page.set_viewport_size({"width": width, "height": 800})
+    labels = screen.banner.locator(".counters span")
+    expect(labels).to_have_count(6)
+    extents = labels.evaluate_all(CONTENT_EXTENTS_SCRIPT)
+    assert min(after[0] - before[1] for before, after in itertools.pairwise(extents)) >= 6
+    assert extents[0][0] >= 0 and extents[-1][1] <= width
+    assert screen.page.evaluate(COVERED_CONTROLS_SCRIPT) == []
 
 
 def test_a_dispatch_to_a_detector_is_recorded_and_leaves_its_item_open(screen):
