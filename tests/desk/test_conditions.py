@@ -49,6 +49,12 @@ def build_undecided(region, reason=Reason.GATHERING_EVIDENCE, **fields):
     return build_decision(region, 2, verdict=Verdict.UNDECIDED, reason=reason, **fields)
 
 
+def test_the_banner_rounds_a_radius_as_the_card_does(desk):
+    desk.publish(build_decision(0, 2, build_source("0-2", radius_m=10.5)))
+    (condition,) = desk.get_json("/api/overview")["attention"]["conditions"]
+    assert "within 11 m" in condition["detail"]
+
+
 def test_outage_shows_beside_an_alarm_and_sounds_until_it_is_acknowledged(desk):
     assert (list_kinds(desk), get_attention(desk)["sound"]) == (["clear"], None)
     desk.publish(ALARM)

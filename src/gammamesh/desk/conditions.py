@@ -18,6 +18,7 @@ from gammamesh.desk.types.wording import (
     CAUSE_TEXTS,
     FAULT_CAVEAT,
     REASON_TEXTS,
+    format_radius,
     format_strength,
     name_regions,
 )
@@ -105,7 +106,7 @@ def _describe_incident(incident: Incident, instruction: str) -> Condition:
         instruction += " It stays open until an operator records it as resolved."
     bound = "at least " if incident.saturated else ""
     facts = (
-        f"Incident {incident.incident}, within {incident.radius_m:.0f} m, "
+        f"Incident {incident.incident}, within {format_radius(incident.radius_m)}, "
         f"{bound}{format_strength(incident.strength_cps)} cps "
         f"({incident.strength_text.partition(':')[0].lower()}), located with 95% confidence"
     )

@@ -6,7 +6,7 @@ from xml.etree import ElementTree
 
 from gammamesh.desk.types.notification import Notification
 from gammamesh.desk.types.schema import Incident
-from gammamesh.desk.types.wording import FAULT_CAVEAT, STRENGTH_CAVEAT
+from gammamesh.desk.types.wording import FAULT_CAVEAT, STRENGTH_CAVEAT, format_radius
 from gammamesh.desk.types.xml_text import add_children, format_decimal, serialize_document
 from gammamesh.model.config.desk import DeskConfig
 
@@ -101,7 +101,7 @@ def _add_info(
         circle = f"{center} {incident.radius_m / 1000:.4f}"
     add_children(
         ElementTree.SubElement(info, "area"),
-        areaDesc=f"Within {incident.radius_m:.0f} m (95%) of: {incident.location_text}",
+        areaDesc=f"Within {format_radius(incident.radius_m)} (95%) of: {incident.location_text}",
         circle=circle,
     )
 

@@ -5,6 +5,7 @@ from typing import NamedTuple
 from xml.etree import ElementTree
 
 from gammamesh.desk.types.schema import Incident
+from gammamesh.desk.types.wording import format_radius
 from gammamesh.desk.types.xml_text import (
     add_children,
     format_date_time,
@@ -49,7 +50,7 @@ def build_marker(
     prefix = "EXERCISE: " * is_exercise
     remarks = [
         prefix + incident.headline,
-        f"Within {incident.radius_m:.0f} m (95%)",
+        f"Within {format_radius(incident.radius_m)} (95%)",
         incident.strength_text,
     ]
     if incident.identification is not None:

@@ -34,6 +34,7 @@ from gammamesh.desk.store.database import DeskStore
 from gammamesh.desk.types.history_index import select_best_history
 from gammamesh.desk.types.notification import Notification, Summary
 from gammamesh.desk.types.schema import Incident
+from gammamesh.desk.types.wording import format_radius
 from gammamesh.desk.types.xml_text import replace_non_xml_characters
 from gammamesh.model.config.desk import DeskConfig, NotificationEvent, split_credentials
 from gammamesh.runtime.clock import SiteClock
@@ -424,7 +425,7 @@ def _describe_circle(incident: Incident) -> str:
     position = f"x {incident.x_m:.1f} m, y {incident.y_m:.1f} m"
     if incident.latitude is not None:
         position = f"{incident.latitude:.5f}, {incident.longitude:.5f}"
-    return f"Within {incident.radius_m:.0f} m of {position}"
+    return f"Within {format_radius(incident.radius_m)} of {position}"
 
 
 def _compute_digest(*values: object) -> str:

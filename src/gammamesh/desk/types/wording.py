@@ -124,6 +124,11 @@ def format_strength(strength_cps: float) -> str:
     return f"{float(rounded):,.10g}"
 
 
+def format_radius(radius_m: float) -> str:
+    """Round a half up, as the console does."""
+    return f"{math.floor(radius_m + 0.5)} m"
+
+
 def describe_strength(source: Source, target_strength_cps: float) -> str:
     ratio = source.strength_cps / target_strength_cps
     name = next(name for bound, name in STRENGTH_CLASSES if ratio < bound)
