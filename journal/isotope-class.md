@@ -53,6 +53,28 @@ No threat that stood alone was called harmless at any setting. A constant weight
 5 + 25 × (30 / significance)², like the boundary of a group sequential test, and twice that beside radon. That gave 1 of 256 over all looks, and 22 of 64 harmless sources right at 30 s.
 The safe side was chosen: until the class is certain, the card says unknown and names the likeliest nuclide.
 
+### A second look at the boundary
+
+All 47 spectra, four detectors, 32 bins, the final classifier, and seeds 5310000 and 5311000. The posteriors were stored once, and each rule was then applied to the same trials.
+A dangerous trial counts at any look.
+
+| Masking weight | Harmless right: 20 cps at 30 s, of 72 | 3.5 cps at 600 s, of 72 | Dangerous at 20 cps: threat is 50% of the excess, of 290 | 30%, of 290 |
+|---|---|---|---|---|
+| **5 + 25 × (30 / significance)², in use** | 21 | 12 | 0 | 3 |
+| 5 + 15 × the same | 23 | 15 | 2 | 3 |
+| 5 + 8 × the same | 32 | 22 | 4 | 9 |
+| 10 | 36 | 26 | 4 | 15 |
+| 5 | 49 | 39 | 9 | 35 |
+| 1, the plain posterior | 59 | 49 | 31 | 79 |
+
+The rule in use is at the limit of 1% for a threat of 30%, and even the plain posterior misses 90%. Two other ideas gained nothing:
+
+- A fixed threshold on the masked threats' probability, alone or scaled by the significance to the second or fourth power, lay on the same curve: 27 to 29 right for 4 dangerous at 50%.
+- 64 and 128 bins gave 24 and 18 right at 20 cps, and 10 and 14 at 3.5 cps. The 32 bins are not what is missing.
+
+Time helps only up to a point. At 20 cps, 21, 37, 49, 66, 69 and 70 of 108 trials were right after 30, 60, 90, 300, 600 and 900 s (seeds 5312000 and 5313000). Of the 38 that remain, 12 are radium, which a file
+cannot tell from rain; 11 are K-40, beside which Co-60 is not excluded; and 13 are thorium, beside which uranium or plutonium is not. There the model's error sets the limit, and no longer the counts.
+
 ## What the held-out part found
 
 The first run on it had two faults that the development part had not shown. Both were fixed afterwards, and measured again on new seeds but the same spectra.
