@@ -103,8 +103,11 @@ def test_survivors_reroute_within_15_s_and_return_later(fault, is_spread):
     for address in stopped:
         region.start_detector(address)
     region.start_replica(rank)
-    region.run_for(60)
-    assert len(region.list_rerouted()) <= 2
+    region.run_for(55)
+    # A burst of loss at the very end may move a subtree that has already returned.
+    unreturned = set(region.list_rerouted())
+    region.run_for(5)
+    assert len(unreturned.intersection(region.list_rerouted())) <= 2
 
 
 @pytest.mark.parametrize("dead_count", [5, 8])
@@ -354,3 +357,17 @@ def test_random_faults_end_with_every_buffer_acknowledged(seed, is_spread):
     region.run_for(20)
     region.drain()
     assert not any(region.ledger.get_holes(slot) for slot in region.detectors)
+
+
+def test_an_outage_of_all_replicas_leaves_most_routes_in_place():
+    """Children that took the first offer put over half of a region off its planned routes."""
+    region = start_region(GRID, LOSSLESS)
+    for rank in range(3):
+        region.stop_replica(rank)
+    region.run_for(35)
+    for rank in range(3):
+        region.start_replica(rank)
+    for _ in range(20):
+        region.run_for(1)
+        assert len(region.list_rerouted()) < 25
+    assert not region.list_unrouted()

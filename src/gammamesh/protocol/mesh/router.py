@@ -39,6 +39,7 @@ SLOW_INTERVAL_S = 2.0
 MIN_IMPROVEMENT_INTERVAL_S = 4.0
 MAX_IMPROVEMENT_INTERVAL_S = 20.0
 AGE_MARGIN_S = 10.0
+OFFER_DELAY_S = 4.0
 MIN_HEAD_SLOT_COUNT = 4
 STANDBY_PEER_COUNT = 2
 
@@ -69,7 +70,7 @@ class Router:
         self._candidates = cycle(plan.parents)
         self._started_at = self.renewed_at = self._expires_at = self._probe_at = now
         self._search_at = now + STARTUP_PREFERENCE_S + plan.depth
-        self._improve_at = math.inf
+        self._first_offer_at, self._improve_at = -math.inf, math.inf
         self._improvement_interval_s = MIN_IMPROVEMENT_INTERVAL_S
 
     def has_route(self, now: float) -> bool:
@@ -194,9 +195,23 @@ class Router:
             ack.hop_count < self._min_hop_count or (is_planned_head and ack.hop_count == 1)
         )
 
+    def _defer_offer(self, peer: int, ack: Ack, now: float) -> bool:
+        """Return whether to wait for the parent, which is likely to regain its route too.
+
+        After a region's outage, every detector would otherwise move to whichever answers first. A
+        head takes a replica at once, and any other a longer route, so that a chain reverses fast.
+        """
+        is_outage = self.is_attached and now > self._expires_at + FAST_SEARCH_S
+        is_exempt = ack.hop_count > self.hop_count if self.hop_count > 1 else not ack.hop_count
+        if is_exempt or not is_outage:
+            return False
+        if self._first_offer_at < self._expires_at:
+            self._first_offer_at = now
+        return now < self._first_offer_at + OFFER_DELAY_S
+
     def _is_better_parent(self, peer: int, ack: Ack, now: float) -> bool:
         if not self.has_route(now):
-            return True
+            return not self._defer_offer(peer, ack, now)
         if ack.is_serving != self.is_serving:
             return ack.is_serving
         rank = self._ranks[peer]
