@@ -55,8 +55,17 @@ The first alarm is later because a page now waits for all of its readings, or fo
 - A rerun has no neighbors' reports, and the archive has no halo. Each region therefore sees its own part of a passage.
 - Two sources that share an id in the rerun share it in the region, and only the later position is published.
 
-## An open regression
+## Reruns that repeated, and ended a live incident
 
-In `false-clear` seed 6, a source's incident ends at 3,860 s in a rising shower, and it gets a second id at 6,251 s. The likely cause is that repeated
-reruns replace its live track. The seed passed at 52628d7d and fails at 6ba09d90.
-`experiments/rerun_keeps_live_track.patch` is a candidate fix. The test suite has not been run with it.
+In `false-clear` seed 6 an incident ended in a rising shower, and its source got a second id 40 minutes later. There were three causes.
+
+- A page counted as being filled only if one of its seconds had some of the region's readings, and not all. A backlog that drains in the order of
+  time has no such second, and neither has one of the halo. Each delivery therefore started a rerun. A page that has just been tested now waits for all of its
+  readings, or for a pause.
+- Each rerun adopted its source as an ended one at every page, also over the live track that the previous rerun had left. Only a complete finding now replaces a live
+  track, and none replaces one that stood at the start of the rerun. A live track from late readings is published again when its estimate improves.
+- With the track alive, its next refinement fitted the shower's side as 274 cps, 137 m away. In rain a located source now keeps its estimate against one
+  that is over two spacings away and doubles no detector.
+
+**An earlier first test was undone.** With repeats bounded, a page could be tested first at three quarters of its readings. The 30 outages above then alarmed first after 21.7 s
+instead of 24.5 s, with the same 54 sources listed. But that cost a quarter more CPU time, and first estimates were up to 50% too strong and were not always published again.

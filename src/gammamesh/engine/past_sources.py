@@ -50,7 +50,9 @@ class PastSources:
         if incident is None:
             return
         changes, span = list(rerun.list_changes(finding)), (rerun.first_s, rerun.state.time_s + 1)
-        if finding.best is not None and _is_replaceable(incident, finding):
+        # An incomplete finding is adopted as an ended track, which must not replace a live one.
+        is_adoptable = finding.is_complete or incident.live_track is None
+        if finding.best is not None and is_adoptable and _is_replaceable(incident, finding):
             self._replace_track(incident, finding, changes, span)
         elif finding.is_complete:
             self._add_unknown_parts(incident.track, changes, span)
@@ -174,7 +176,12 @@ def _build_past_change(change: Change, span: Span) -> Change:
 
 
 def _is_replaceable(incident: Incident, finding: Finding) -> bool:
-    """Return whether only late readings have shown the source, or no region has listed it."""
+    """Return whether only late readings have shown the source, or no region has listed it.
+
+    One that stood at the start of the rerun, and still does, is left to the region's own tests.
+    """
+    if incident is finding.origin and incident.live_track is not None:
+        return False
     if incident.id is None and incident.live_track is None:
         return True
     track = incident.track

@@ -117,12 +117,6 @@ def join_pages(
     return counts
 
 
-def _is_partial(counts: Counts) -> bool:
-    """Return whether a second has some of its readings, and not all."""
-    is_read = counts >= 0
-    return bool((is_read.any(axis=1) != is_read.all(axis=1)).any())
-
-
 class ReadingStore:
     """`pages` maps time_s // PAGE_S to counts [PAGE_S, slots].
 
@@ -142,6 +136,8 @@ class ReadingStore:
         """When each page last got a late reading or was restored, even if it stayed empty."""
         self._filling_since_s: dict[int, int] = {}
         """Since when each page that is filling has waited for its test."""
+        self._due_s: dict[int, int] = {}
+        """When each late page last became due for a test."""
         self._partial_pages: set[int] = set()
         """Those that a late reading has opened. Their other readings may have been dropped."""
 
@@ -154,17 +150,30 @@ class ReadingStore:
             oldest_s = _store_readings(page, number * PAGE_S, slots, times_s, counts)
             self._mark_written(number, oldest_s, now_s)
 
-    def list_filling_pages(self, is_counted: Flags, now_s: int) -> set[int]:
-        """Return the late pages in which the slots `is_counted` are about to get more readings."""
+    def list_filling_pages(self, is_own: Flags, now_s: int) -> set[int]:
+        """Return the late pages that are about to get more readings. The others are due for a test.
+
+        A neighbor's late readings may never arrive, so the first test of a page awaits only the
+        seconds that a part of the slots `is_own` has read. A further test awaits all readings.
+        """
+        self._due_s = {n: s for n, s in self._due_s.items() if now_s < s + FILL_TIMEOUT_S}
         since_s = {number: self._filling_since_s.get(number, now_s) for number in self.late_pages}
         self._filling_since_s = {
             number: first_s
             for number, first_s in since_s.items()
             if now_s < min(first_s + FILL_TIMEOUT_S, self._written_s.get(number, 0) + FILL_PAUSE_S)
             and number in self.pages
-            and _is_partial(self.pages[number][:, is_counted])
+            and self._is_incomplete(number, is_own, now_s)
         }
+        self._due_s |= dict.fromkeys(self.late_pages - self._filling_since_s.keys(), now_s)
         return set(self._filling_since_s)
+
+    def _is_incomplete(self, number: int, is_own: Flags, now_s: int) -> bool:
+        """Return whether page `number` lacks overdue readings that its next test awaits."""
+        is_missing = self.pages[number][: max(now_s - LATE_S - number * PAGE_S, 0)] < 0
+        if number in self._due_s:
+            return bool(is_missing.any())
+        return bool((is_missing[:, is_own].any(axis=1) != is_missing[:, is_own].all(axis=1)).any())
 
     def is_filling(self, span: Interval, now_s: int) -> bool:
         """Return whether a page of `span` is late, or got a late reading within FILL_PAUSE_S."""

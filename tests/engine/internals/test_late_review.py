@@ -1,7 +1,10 @@
 """The tests of late readings are spread over time, and none is left out."""
 
+from gammamesh.engine import late_review
 from gammamesh.engine.history import History
+from gammamesh.engine.readings import PAGE_S
 from tests.engine.builders.late_review import start_backfill
+from tests.engine.synthetic import START_S, SyntheticSite, list_incidents
 
 MAX_FIT_COUNT = 30
 """Of past seconds, in one call of a follower."""
@@ -20,3 +23,25 @@ def test_a_follower_tests_a_backfill_in_short_calls(monkeypatch):
         fit_counts.append(0)
         monitor.advance_as_follower(monitor.time_s + 10)
     assert max(fit_counts) < MAX_FIT_COUNT < sum(fit_counts)
+
+
+def test_a_backlog_that_drains_in_time_order_starts_at_most_two_reruns_a_page(monkeypatch):
+    site, rerun_starts_s, create_rerun = SyntheticSite(200), [], late_review.Rerun
+    first_s, end_s = START_S + 28, START_S + 28 + 2 * PAGE_S
+    site.add_source((195, 195), 20, first_s + 2, first_s + 20)
+
+    def record_rerun(geometry, state, start_s, create_engine):
+        rerun_starts_s.append(start_s)
+        return create_rerun(geometry, state, start_s, create_engine)
+
+    monkeypatch.setattr(late_review, "Rerun", record_rerun)
+    counts, decisions = site.draw_counts(), []
+    monitor = site.create_monitor(counts)
+    for time_s in range(START_S, site.end_s):
+        if not first_s <= time_s < end_s:
+            monitor.add_counts(time_s, counts[time_s : time_s + 1])
+        if first_s <= (late_s := time_s - 3 * PAGE_S) < end_s:
+            monitor.add_counts(late_s, counts[late_s : late_s + 1])
+        decisions += monitor.advance(time_s)
+    assert len(list_incidents(decisions)) == 1
+    assert len(rerun_starts_s) <= 4

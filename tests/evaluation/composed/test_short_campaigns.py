@@ -19,10 +19,7 @@ SEED_COUNTS = {
 @pytest.mark.parametrize(
     ("kind", "seed"), [(kind, seed) for kind, count in SEED_COUNTS.items() for seed in range(count)]
 )
-def test_seed_has_no_violation(request, kind, seed):
-    if (kind, seed) == ("false-clear", 6):
-        reason = "journal/late-reruns.md"
-        request.applymarker(pytest.mark.xfail(raises=AssertionError, reason=reason))
+def test_seed_has_no_violation(kind, seed):
     layout = list(SiteLayout)[seed % len(SiteLayout)]
     result, _ = run_seed(kind, "composed", layout, seed)
     assert result.findings.violations == []
