@@ -57,6 +57,13 @@ A lost id continued by rules on distance, speed and course, so a standing source
 in `continuation.py`. With the weaker of the two strengths in the test for an unseen passage, that source still had even odds, so the test uses their geometric mean.
 A threshold of 2.5 nats for a standing successor broke a source that parks on its course after 45 s hidden (2.4 nats; off its course, 0.1).
 
+On 20 seeds of the working port, 21 of 160 threats shared an id with another source. Two causes gave most of them:
+
+- A new standing track within two spacings of a lost moving source counted as the same stay, whatever the time and the strength. A threat of 3.5 cps took the id of a patient of
+  38 cps who had left 200 s before. A track that begins after the last sighting of a moving source now needs the odds of `continuation.py`.
+- A faint walker's track jumped up to 130 m to a threat in its first second, because a maneuver could reach any speed, at a cost of a few nats. Odds of 12 nats against
+  that changed nothing, since a source beside a detector gives more in one second. Between two tests the speed can now grow only by 3 m/s plus half.
+
 ## On fresh seeds
 
 `gammamesh campaign compare` on 08702f7. Threats that alarm within 90 s and 25 m:

@@ -3,7 +3,7 @@
 import pytest
 
 from tests.engine.builders.backfill import add_passing_source, replay_with_outage
-from tests.engine.synthetic import SyntheticSite, list_incidents
+from tests.engine.synthetic import START_S, SyntheticSite, list_incidents
 
 
 @pytest.mark.parametrize(("point", "expected_count"), [((320, 90), 1), ((110, 280), 2)])
@@ -24,3 +24,13 @@ def test_two_sources_on_parallel_roads_in_an_outage_have_separate_ids():
     sources = [s for decision in replay_with_outage(site, 1025, 1165) for s in decision.sources]
     ids = [{s.incident for s in sources if abs(s.y_m - road_m) < 45} for road_m in (60, y_m)]
     assert all(ids) and ids[0].isdisjoint(ids[1])
+
+
+def test_a_faint_source_that_arrives_where_a_strong_moving_one_vanished_gets_a_new_id():
+    new_id_count = 0
+    for seed in range(10):
+        site = SyntheticSite(260, seed)
+        add_passing_source(site, (100, 195), (2, 0), 35, START_S + 10, 50)
+        site.add_source((215, 200), 3.5, START_S + 120)
+        new_id_count += len(list_incidents(site.replay()[1])) == 2
+    assert new_id_count >= 8

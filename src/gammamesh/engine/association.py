@@ -236,7 +236,12 @@ def is_separate(geometry: Geometry, track: Track, report: Source) -> bool:
 
 
 def is_same_stay(geometry: Geometry, source: Source, track: Track) -> bool:
-    """Return whether `track` is `source` again, without a move."""
+    """Return whether `track` is `source` again, without a move.
+
+    A source that was last seen moving has no stay, so a `track` that began later is not it.
+    """
+    if source.is_moving and track.first_s > source.last_s + ONSET_ERROR_S:
+        return False
     if measure_mismatch(geometry, track, source, is_confirmed=True) < 1:
         return True
     # In a backfill, each may have been fitted to a part of the readings.
