@@ -65,3 +65,23 @@ by 1.3 nats in rising rain, and its measured false-alarm rate is above the oracl
 
 An alarm counts in time even if it is brief. When a neighbor of 4 cps comes within 40 m of a threat, one track jumps between them and ends with the neighbor. That was up to 4 of
 the 78 timely alarms in 120 `beside-mover` trials. Such a threat also counts as missed, so the two rows must be read together.
+
+## Where the engine lost against the oracle
+
+On 20 tuning seeds from 5050000, the engine with the scene alarmed in time on 117 of 160 threats, and the oracle on 128 (91%). Every test near each of the 15 threats that only the
+oracle had in time was logged, and its region was replayed. I had expected moving sources to be the main cause. They were the cause of two.
+
+| Losses | Cause | Change |
+|---|---|---|
+| 3 | The threat passed the alarm test. The scene then preferred a faulty detector, by 1 to 8 nats of its prior, and quarantined it before the alarm was published. Any other listed source in the region enabled that. | It needs another source that changed within a minute, and adds a tenth of the track's signal. |
+| 2 | The threat doubled its nearest detector. A contrast bounds the influence of such a detector, so an onset 20 s too early, which dilutes the step, had the highest statistic. It diluted the corroboration too. | Onsets more than 75 below the highest squared z are not tested. The delays fell from 93 to 67 s, and from 109 to 68 s. |
+| 2 | Two detectors alone showed it. Without scatter it fitted them worse than two faults did, and one was refuted within 2 s. | Shielding is allowed for once two detectors have a z of 5. With a z of 3, one more of 40 groups of five alarmed. |
+| 4 | It had to beat a departing stack. In two of them one ship's shadow had counted as ten sites, which made the region a yard. | [Yards](yards.md) |
+| 2 | A patient or a truck within 50 m | None |
+| 2 | Counting noise: an alarm at 96 s against the oracle's 86 s, and the like | None |
+
+With those changes, on the next 24 seeds: 156 of 192, and the oracle 156.
+
+**Two faults as a rival.** The oracle's corroboration is against one faulty detector, and the engine's also against two, at odds of 4.4 nats. Raising those odds by 4.5 nats
+between 30 and 250 s of age gave 137 of 160 lone sources in time, against 136 (`dry`, seeds from 5051000). But 41 of 100 adjacent pairs of
+counters that step up then alarmed, against 10, and groups of five broke their limit. It is in `experiments/two_faults_deadline.patch`.

@@ -23,7 +23,7 @@ from gammamesh.engine.readings import PAGE_S, RETENTION_S
 from gammamesh.engine.scene import overloads
 from gammamesh.engine.scene.binning import build_window
 from gammamesh.engine.scene.components import Component, build_source
-from gammamesh.engine.scene.confirmation import MIN_AGE_S, Confirmation
+from gammamesh.engine.scene.confirmation import MASKING_SHARE, MIN_AGE_S, Confirmation
 from gammamesh.engine.scene.estimates import (
     NORMAL_NATS,
     estimate_source,
@@ -51,6 +51,7 @@ from gammamesh.engine.scene.seeding import (
 )
 from gammamesh.engine.scene.state import SceneState
 from gammamesh.engine.scene.suspects import update_items
+from gammamesh.engine.scene.timing_priors import NEAR_S
 from gammamesh.engine.smoother import REFERENCE
 from gammamesh.engine.tables import Tables
 from gammamesh.engine.track import Track, TrackState
@@ -398,7 +399,10 @@ class Reconciler:
         if not is_trusted or sum(overlaps.values()) >= FRINGE_SHARE:
             return False
         rival = _find_faulty_counters(result, track)
-        if rival and causes and self._quarantine_rival(result, rival, track):
+        # Only the step of another source can have given a faulty counter its corroboration.
+        coincident = [c for c in causes if rival and abs(c.changed_s - rival.changed_s) <= NEAR_S]
+        is_masked = sum(overlaps[source] for source in coincident) >= MASKING_SHARE
+        if rival and is_masked and self._quarantine_rival(result, rival, track):
             return True
         self._state.scene.declined_keys.append(get_key(track))
         return False
