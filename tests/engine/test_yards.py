@@ -96,11 +96,11 @@ def test_yard_cells_are_slow_in_the_plan_and_in_the_region():
     assert decisions[-1].covered_fraction == pytest.approx(is_covered.mean(), abs=0.05)
 
 
-def test_half_of_the_target_sources_in_a_declared_yard_alarm_within_90_s():
-    """With the whole margin from the first second on, a third of them do."""
+def test_most_target_sources_in_a_declared_yard_alarm_within_90_s():
+    """With the whole margin from the first second on, half of these do."""
     alarm_count = 0
     for seed in range(24):
         site = SyntheticSite(190, seed, declare_yard(build_layout(seed=seed)))
         site.add_source(site.generator.uniform(40, 150, 2), 3.5, START_S + 100)
         alarm_count += bool(list_incidents(site.replay()[1]))
-    assert alarm_count >= 12
+    assert alarm_count >= 15
