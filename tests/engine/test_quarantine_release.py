@@ -1,11 +1,11 @@
-"""A source that arrives among recovered counters does not keep them quarantined."""
+"""A quarantine ends once its counter has recovered, also beside a source, and no sooner."""
 
 import math
 
 import numpy as np
 import pytest
 
-from tests.engine.misreporting import find_nearest
+from tests.engine.misreporting import find_nearest, sum_window
 from tests.engine.synthetic import START_S, SyntheticSite
 
 POINT = 190, 200
@@ -25,3 +25,15 @@ def test_a_source_alarms_among_counters_that_await_their_release(fault):
     monitor, decisions = site.replay(counts)
     assert [math.dist((item.x_m, item.y_m), POINT) < 25 for item in decisions[-1].sources] == [True]
     assert not set(monitor.get_health().quarantined_slots) & set(slots[:9])
+
+
+def test_a_counter_that_reports_counts_a_minute_stays_quarantined_in_heavy_rain():
+    site = SyntheticSite(1000)
+    site.add_shower(START_S + 400, 0.9, edge_m=1e9)
+    counts, (slot,) = site.draw_counts(), find_nearest(site, POINT, 1)
+    counts[FAULT_S:, [slot]] = sum_window(counts[:, [slot]], 60)[FAULT_S:]
+    monitor = site.create_monitor(counts)
+    monitor.add_counts(START_S, counts[START_S:])
+    for time_s in range(FAULT_S + 200, site.end_s, 32):
+        assert not any(decision.sources for decision in monitor.advance(time_s))
+        assert slot in monitor.get_health().quarantined_slots, f"at {time_s} s"

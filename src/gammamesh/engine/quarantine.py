@@ -84,6 +84,7 @@ class Quarantines:
         self._history = history
         self._replays = ReplayMemory(history.store, geometry.slot_count)
         self._misreporting: set[int] = set()
+        self._smoothed: set[int] = set()
         self._page_sums = np.zeros((2, geometry.slot_count))
 
     def add(self, slot: int, fault: DetectorFault, first_s: int, step_cps: float = 0.0) -> None:
@@ -182,7 +183,7 @@ class Quarantines:
         share = pair_count / (pair_count + DISPERSION_MEMORY)
         state.dispersion = max(state.dispersion + share * (dispersion - state.dispersion), 1.0)
         state.counter_faults = {s: f for s, f in state.counter_faults.items() if f[1] > end_s}
-        self._misreporting = set()
+        self._misreporting, self._smoothed = set(), set()
         findings = list(list_findings(values, codes))
         replays, start_s = self._replays.find_replays(end_s, state.prior[smoother.REFERENCE])
         for slot in replays.tolist():
@@ -257,6 +258,7 @@ class Quarantines:
             return
         if fault is DetectorFault.MOVING_AVERAGE:
             list_fault(state, finding, first_s + finding.end_row)
+            self._smoothed.add(slot)
             return
         if finding.is_used and not (is_lifted or self.is_quarantined(slot)):
             return  # it may be saturated, which is for the classifier to judge
@@ -287,7 +289,13 @@ class Quarantines:
             page = total - page_s * rate_cps, page_s
             recovery = quarantine.normal_excess + page[0], quarantine.normal_s + page_s
             source_cps = predictions.item(0, slot) - predictions.item(2, slot)
-            max_excess = math.inf if _can_read_high(quarantine.fault, source_cps) else 0.0
+            # A sum over a minute is smoothed at any rate, also one that rain has raised.
+            is_summed = (
+                quarantine.fault is DetectorFault.COUNTS_PER_MINUTE and slot in self._smoothed
+            )
+            max_excess = (
+                math.inf if is_summed or _can_read_high(quarantine.fault, source_cps) else 0
+            )
             is_abnormal = fit.states[-1, smoother.REFERENCE, slot] > 0 and any(
                 min(excess, max_excess) ** 2
                 > NORMAL_SIGMAS**2 * length_s * (fit.dispersion * rate_cps + variance * length_s)
