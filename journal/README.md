@@ -49,6 +49,7 @@ the [manual](../README.md#documentation) has the current ones. Files named `bug-
 - [One transmitter, shared frames](broadcast-link.md)
 - [One transmitter for each node: the first results](one-radio-results.md)
 - [One mesh frame a second](mesh-frames.md)
+- [The mesh's share of a node's transmitter](mesh-acknowledgement-bytes.md)
 - [Mesh rounds: merging, recovery from hop loss, and CPU](mesh-hop-recovery.md)
 - [Re-routing without loops](mesh-routing.md)
 - [Stamping readings so that an acknowledgement cannot be wrong](mesh-stamping.md)

@@ -47,7 +47,39 @@ earlier placement for a site whose center is exposed. These trials fail only det
 - **Opening the session with the second parent in advance** did not shorten a re-route, and neither did waiting 1.5 s for a candidate that has
   answered its handshake. With 30% of the detectors dead, the last one had a route after 7 to 12 s in each variant (8 seeds each).
 
-## Not solved
+## Dead heads: standby sessions
 
-About 2 in 100 `harbor` regions reach a pier through one chain, whose head has 26 or more detectors. At 10% loss it has little room for backfill, and a lost reading
-can wait for over a minute. Splitting such a region, or choosing heads by load and not by distance, should help.
+With 5 of 8 heads dead, 60 orphans each opened sessions with two more peers a second, most of them orphans too. The handshakes filled every transmitter, the spares
+got a route last, and the surviving heads ended with 27 to 30 slots. Each row adds to the one before it, on 8 seeds at 2% loss. The limit of both columns is 15 s.
+
+| | All have a route, s | p99 delay of the first 15 s |
+|---|---|---|
+| Before | 13 to 15 | 18 s or more; over 1% had not arrived after 30 s in 6 seeds |
+| Two spares rank first among the backups, and a spare with 4 slots becomes a head | 13 to 15 | 15 s or more; the same in 5 seeds |
+| Instead of 0.5 s, 1 s or 1.5 s between candidates (not kept) | 14 to 18 | 18 s or more |
+| Sessions with the first two backups, or a spare's replicas, open after the first proof | 7 to 9 | 7 to 13 s |
+
+A session with the second parent had been tried alone, and gained nothing: that parent was a loaded head. With all 8 heads dead the last route now takes 8 to 10 s, and the
+delay is 10 to 16 s. That needed spares which cover the region by themselves; chosen as a continuation of the heads, 6 of 8 stood in one half.
+
+A spare that has become a head gets each epoch together with its planned head, so it could return only after a lost ACK. It may now return within an epoch.
+
+## Heads by load
+
+On 400 `harbor` regions, 8 had a head with 30 to 40 detectors: the only one in range of a pier. The planner now swaps a lightly loaded head for a neighbor of the
+heaviest while that one has over 18. The largest load is 23, and planning takes a fifth longer. On the four worst regions at 10% loss, the p99 delay fell from 29 to 86 s
+to 11 to 17 s, and the busiest detector from 195 to about 150 B/s.
+
+## Injected counts
+
+A link with a forgery delivers only runs, and a central head has 13 slots where a spread one has 4. The longest delay on that link, with 1 and with 15 forgeries a second:
+
+| | 1 | 15 |
+|---|---|---|
+| Before | 10 to 12 s | Unbounded |
+| While runs wait, a batch takes 2 readings of a slot | 10 s | 12 s |
+| Requests include the 2 s of their own way | 9.2 s | 11.1 s |
+| 1 reading while runs wait, and 4 in any round | 9.2 s | 10.0 s |
+| Each answer causes the next request | 6.2 s | 7.3 s |
+
+Distrusting only the forged slot would also have passed the test, but gives a forger one guess for each slot in place of one for each link.

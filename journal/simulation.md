@@ -75,3 +75,16 @@ One of the 3,000, seed 1182977, failed "an acknowledged reading is in the log". 
 lost it at 3694 s, and its acknowledgement, delayed by 17 s a hop, arrived at 3699 s. It was true when sent, and no protocol can
 recall it. The check now accepts that reading's own count only if a `resume` lost it while delayed frames were in flight, which
 cannot happen in a run without this fault.
+
+## The cost of a seed
+
+A sampling profile of 14 seeds at 8c2ad53e gave 3.3 CPU-s a seed: the engine 38%, the link layer 14%, the region 13%, codecs 9%, the mesh 8%, and the simulation with its checks 7%.
+No function outside the engine has over 2%, so 10,000 seeds cost 9 core-hours. `cProfile` misattributes the engine's time, since it runs in greenlets.
+
+## Two questions about the checker
+
+A desk's status can outlive the log that a `resume` discards, by up to its 10 s. The checker looked its sequence up in the new log, and raised `IndexError`. It now
+accepts a status that any documented loss's log supports, with a commit in those 10 s.
+
+Seed 4700019 once lost acknowledged entries in the documented case: a hidden rollback, a dead peer, and every detector that knew the commit cut off throughout the poll. Excusing that needs
+a judgment of which detectors could have been heard, and an error there would hide the very bug that the witnesses exist to prevent. So the checker stays stricter than the guarantee.
