@@ -26,6 +26,8 @@ FORWARDED_APPEND_DEADLINE_S = 0.97
 FOLLOWER_TIMEOUT_S = 2.5
 REQUEUE_INTERVAL_S = 30.0
 OVERDUE_AGE_S = 20
+FOLLOWER_START_S = 12.0
+"""After a region's start, followers get the time later than the leader, and hear nothing before."""
 FIRST_FORWARD_DELAY_S = 0.15
 NO_OP_TIMEOUT_S = 2.0
 """A follower's first forward waits until it has acknowledged the new leader's no-op, or this long.
@@ -61,6 +63,7 @@ class Ingest:
         """Each follower's newest completed second, and when it arrived."""
         self._leadership: tuple[int, int | None] = (-1, None)
         self._handled_s = -1
+        self._shared_from = math.inf
         self._forward_from = -math.inf
         self._requeue_at = math.inf
         self._is_requeue_urgent = False
@@ -110,6 +113,7 @@ class Ingest:
     def poll(self, log_time: float, now: float) -> float:
         """Forward or append the last second if it is due. Return the next deadline."""
         time_s = math.floor(log_time) - 1
+        self._shared_from = min(self._shared_from, now + FOLLOWER_START_S)
         self._track_leadership(time_s, now)
         deadline, tail = self._appender.poll(now), self._appender.tail
         if tail is not None and not self._appender.can_append(tail, now):
@@ -135,7 +139,7 @@ class Ingest:
         self._requeue(time_s, now)
         self._pending.add_arrivals(self._state.ledger, int(log_time) + MAX_FUTURE_S)
         if self._appender.tail is not None:
-            self._appender.references.are_heads_shared = not (
+            self._appender.references.are_heads_shared = now >= self._shared_from and not (
                 awaits_forwards or any(map(self._gateway.has_unshared_heads, self._peer_addresses))
             )
             self._appender.append(self._appender.tail, time_s, now)
