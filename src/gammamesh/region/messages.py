@@ -1,6 +1,9 @@
 """The first byte of each replica-to-replica message."""
 
+from gammamesh.protocol.codec.desk_messages import OVERHEARD_PREFIX
+
 RAFT = b"\x01"
+OVERHEARD_RAFT = OVERHEARD_PREFIX
 FORWARD = b"\x02"
 CLOCK = b"\x03"
 HALO_REQUEST = b"\x04"

@@ -2,7 +2,7 @@
 
 import math
 import sys
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from functools import partial
 
 from gammamesh.consensus.node import RaftNode
@@ -36,10 +36,11 @@ class RaftRadio:
         deadline = free_at if free_at > now else free_at + IDLE_S
         return deadline if deadline > now and self._raft.has_messages(now) else math.inf
 
-    def send_messages(self, now: float) -> bool:
+    def send_messages(self, select_listeners: Callable[[bytes], list[int]], now: float) -> bool:
         """Return whether they include a new entry, or the answer to one.
 
         They stay in consensus while the transmitter is busy, where newer ones replace them.
+        `select_listeners` returns the desks that should overhear a message.
         """
         raft, radio, has_new_entry = self._raft, self._radio, False
         if now < get_free_time(radio, self._peers):
@@ -51,9 +52,9 @@ class RaftRadio:
             is_reliable = delivery is not Delivery.DATAGRAM
             if not is_reliable and not (peers := list_connected_peers(radio, peers, now)):
                 continue
-            radio.multicast(
-                peers, messages.RAFT + payload, Priority.CONTROL, now, reliable=is_reliable
-            )
+            desks = select_listeners(payload) if delivery is not Delivery.BULK else []
+            payload = (messages.OVERHEARD_RAFT if desks else messages.RAFT) + payload
+            radio.multicast(peers + desks, payload, Priority.CONTROL, now, reliable=is_reliable)
             if delivery is Delivery.BULK:
                 self._bulk_due_at = now + MAX_BULK_INTERVAL_S
                 continue

@@ -59,7 +59,7 @@ def test_one_frame_serves_several_audiences():
     for payload, peers in payloads.items():
         assert all(stations[peer].messages == [payload] for peer in peers)
     ((_, frame),) = network.list_transmissions(LEADER)
-    assert len(frame) == 46 + 17
+    assert len(frame) == 51 + 17
     assert not any(payload in frame for payload in payloads)
     multicast(network, leader, NEIGHBORS, bytes(60))
     network.run_for(3)
@@ -127,7 +127,7 @@ def test_a_reliable_multicast_is_sent_once_and_a_dead_peer_costs_little():
             network.run_for(1)
         sizes.append(measure_sent_bytes(network))
         network.host.remove_station(FOLLOWERS[1])
-    assert sizes[0] == 10 * (80 + 25)
+    assert sizes[0] == 10 * (80 + 27)
     assert max(sizes) < 1450
     arrival_times = stations[FOLLOWERS[0]].arrival_times
     assert len(arrival_times) == 30
@@ -177,7 +177,7 @@ def test_a_supplier_is_called_once_when_its_frame_starts():
         multicast(network, leader, FOLLOWERS, b"entry", Priority.CONTROL)
         network.run_for(3)
     assert calls == [pytest.approx(3, abs=0.03)]
-    assert [len(frame) for _, frame in network.list_transmissions(LEADER)] == [26, 253]
+    assert [len(frame) for _, frame in network.list_transmissions(LEADER)] == [28, 253]
     assert all(len(stations[head].messages) == 1 for head in HEADS)
 
 

@@ -86,16 +86,18 @@ SINGLE_BYTES = [bytes([value]) for value in range(256)]
 
 
 class Audience(IntEnum):
-    """The peers of a transmitter that share one of its keys."""
+    """The peers of a transmitter that share one of its keys.
+
+    `REGION` is a replica's desks and the other replicas of its region.
+    """
 
     DETECTORS = 0
-    OWN_REPLICAS = 1
-    DESKS = 2
-    OTHER_REPLICAS = 3
+    REGION = 1
+    OTHER_REPLICAS = 2
 
 
-MEMBER_TAG_BYTES = (1, 2, 2, 1)
-AUDIENCE_TAG_BYTES = (SHORT_TAG_BYTES, SHORT_TAG_BYTES, SHORT_TAG_BYTES, TAG_BYTES)
+MEMBER_TAG_BYTES = (1, 3, 1)
+AUDIENCE_TAG_BYTES = (SHORT_TAG_BYTES, SHORT_TAG_BYTES, TAG_BYTES)
 """Both are indexed by `Audience`."""
 
 
@@ -107,10 +109,8 @@ class SessionKeys(NamedTuple):
 def find_audience(sender: int, peer: int) -> Audience:
     if is_detector(peer):
         return Audience.DETECTORS
-    if is_desk(peer):
-        return Audience.DESKS
-    if split_replica_address(sender)[0] == split_replica_address(peer)[0]:
-        return Audience.OWN_REPLICAS
+    if is_desk(peer) or split_replica_address(sender)[0] == split_replica_address(peer)[0]:
+        return Audience.REGION
     return Audience.OTHER_REPLICAS
 
 

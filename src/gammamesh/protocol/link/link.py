@@ -124,6 +124,7 @@ class Link:
         "is_member",
         "is_neighbor",
         "is_offer_due",
+        "is_own_replica",
         "keys",
         "last_heard",
         "needs_long_tags",
@@ -150,6 +151,7 @@ class Link:
         self.tag_bytes = get_pairwise_tag_bytes(address, peer)
         self.short_tag_bytes = get_short_tag_bytes(address, peer)
         self._own_short_tag_bytes = get_short_tag_bytes(peer, address)
+        self.is_own_replica = self.audience == self._own_audience == Audience.REGION
         self.is_neighbor = self.audience == self._own_audience == Audience.OTHER_REPLICAS
         self._offer_bytes = OFFER_DATA.size + NEIGHBOR_DATA.size * self.is_neighbor
         self.neighbor_tag: NeighborTag = 0, b""
@@ -215,7 +217,7 @@ class Link:
             _, finished_at, segments = self._in_flight.pop(0)
             self._stalled_since = min(self._stalled_since, finished_at)
             is_unheard = self.last_heard < finished_at
-            if self._is_silent or (is_unheard and self.audience == Audience.OWN_REPLICAS):
+            if self._is_silent or (is_unheard and self.is_own_replica):
                 if not self._held_segments:
                     self.ack_request_at = now
                 self._held_segments += segments

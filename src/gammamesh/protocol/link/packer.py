@@ -14,11 +14,11 @@ from gammamesh.protocol.codec.frame import (
 )
 from gammamesh.protocol.link.contents import FrameContents, Links
 from gammamesh.protocol.link.link import ACK_DATA, ACK_DELAY_S, Link
-from gammamesh.protocol.link.queue import BULK_PRIORITIES, UNNUMBERED, Item, SendQueue
+from gammamesh.protocol.link.queue import BULK_PRIORITIES, UNNUMBERED, SendQueue
 from gammamesh.protocol.link.streams import FRAGMENT_HEADER_BYTES
 
 INFINITY = math.inf
-MIN_SEGMENT_BYTES = 24
+MIN_SEGMENT_BYTES, LONG_MESSAGE_BYTES = 24, 150
 MAX_FRAGMENT_DISTANCE = 255
 
 
@@ -26,8 +26,8 @@ class FramePacker(FrameContents):
     """Messages fill the frame with `counter` up to `limit_bytes`; acknowledgements go beyond.
 
     With `can_overrun`, so does a message that cannot be cut, if it is the frame's first.
-    `cut_item` is a message that has filled the frame and has a remainder. `yielding_item` is left
-    out, and so are the later messages of its priority to any of its links.
+    `filling_links` are those of a long message in the frame. Messages to any of `yielding_links`
+    are left out, and so are the later ones to any of their addressees.
     """
 
     __slots__ = (
@@ -35,9 +35,9 @@ class FramePacker(FrameContents):
         "_limit_bytes",
         "_queue",
         "can_overrun",
-        "cut_item",
+        "filling_links",
         "is_closed",
-        "yielding_item",
+        "yielding_links",
     )
 
     def __init__(self, queue: SendQueue, counter: int, limit_bytes: int) -> None:
@@ -47,8 +47,8 @@ class FramePacker(FrameContents):
         self._limit_bytes = limit_bytes
         self.can_overrun = True
         self.is_closed = False
-        self.cut_item: Item | None = None
-        self.yielding_item: Item | None = None
+        self.filling_links: Links = ()
+        self.yielding_links: Links = ()
 
     def get_free_bytes(self, links: Links, descriptor: int) -> int:
         """Return how much data a chunk for `links` can have."""
@@ -60,10 +60,10 @@ class FramePacker(FrameContents):
     def add_items(self, priority: int) -> None:
         """Add queued messages in order. One that does not fit closes the frame."""
         items, index, first_link = self._queue.items[priority], 0, None
-        yielding_links: set[Link] = set()
+        yielding_links = set(self.yielding_links)
         while index < len(items) and not self.is_closed:
             item = items[index]
-            if item is self.yielding_item or not yielding_links.isdisjoint(item.links):
+            if not yielding_links.isdisjoint(item.links):
                 yielding_links.update(item.links)
                 index += 1
                 continue
@@ -75,8 +75,8 @@ class FramePacker(FrameContents):
                 first_link = first_link or item.links[0]
                 size = len(item.data)
                 self.is_closed = not self._add_item(priority, index)
-                if 0 < len(item.data) < size:
-                    self.cut_item = item
+                if size >= LONG_MESSAGE_BYTES and len(item.data) < size:
+                    self.filling_links = item.links
         if first_link and priority in BULK_PRIORITIES:
             self._queue.defer_link(priority, first_link)
 

@@ -21,12 +21,12 @@ from gammamesh.protocol.codec.frame import (
     Audience,
     create_audience_cipher,
 )
+from gammamesh.protocol.link.contents import Links
 from gammamesh.protocol.link.link import Link, NeighborTag
 from gammamesh.protocol.link.packer import FramePacker
 from gammamesh.protocol.link.queue import (
     BULK_PRIORITIES,
     URGENT_PRIORITIES,
-    Item,
     Priority,
     SendQueue,
 )
@@ -45,8 +45,6 @@ MAX_ACK_WAIT_S = 0.4
 FREE_HELLO_COUNT = 2
 HELLO_RETRY_INTERVAL_S = 3.0
 """Between a node's further HELLOs to all silent peers together, other than its own replicas."""
-HANDSHAKE_RANKS = (2, 0, 1, 2)
-"""Indexed by `Audience`. A region's own replicas and its desks are few, and it needs them first."""
 
 Transmission = tuple[float, Sequence[int], bytes]
 """(end time, addressees, frame)."""
@@ -88,7 +86,7 @@ class Transmitter:
         "_bytes_per_s",
         "_counter",
         "_create_builder",
-        "_cut_item",
+        "_filling_links",
         "_has_deferred_data",
         "_hello_retry_at",
         "_links",
@@ -118,7 +116,7 @@ class Transmitter:
         self.busy_until = self.bulk_paused_until = self._hello_retry_at = -INFINITY
         self.sent_bytes = self._counter = 0
         self._has_deferred_data = self._was_urgent = False
-        self._cut_item: Item | None = None
+        self._filling_links: Links = ()
         self._address = address
         self._bytes_per_s = bytes_per_s
         self._nonce_source = nonce_source
@@ -249,7 +247,7 @@ class Transmitter:
     def _is_rate_limited(self, link: Link) -> bool:
         return (
             link.handshake.unanswered_count >= FREE_HELLO_COUNT
-            and link.audience != Audience.OWN_REPLICAS
+            and not link.is_own_replica
             and is_replica(self._address)
             and not link.handshake.pending_welcome
         )
@@ -318,14 +316,14 @@ class Transmitter:
         if not (is_urgent or gap_bytes or due_link):
             return None
         packer = self._start_frame(gap_bytes or MAX_FRAME_BYTES)
-        # A message of several frames continues behind what waits for other peers.
-        packer.yielding_item = self._cut_item
+        # Peers that have filled a frame come last in the next, so that they silence no other.
+        packer.yielding_links = self._filling_links
         self._add_messages(packer, URGENT_PRIORITIES, now)
-        if self._cut_item:
-            packer.yielding_item = None
+        if self._filling_links:
+            packer.yielding_links = ()
             for priority in URGENT_PRIORITIES:
                 packer.add_items(priority)
-        self._cut_item = packer.cut_item
+        self._filling_links = packer.filling_links
         if gap_bytes:
             packer.can_overrun = self._was_urgent or gap_end == INFINITY
             self._add_messages(packer, BULK_PRIORITIES, now)
@@ -397,7 +395,8 @@ class Transmitter:
 
 
 def _rank_handshake(link: Link) -> tuple[int, ...]:
-    """Within a rank, peers that answer go first, and then detectors before neighbors."""
+    """Own replicas go first, then desks, then peers that answer, and neighbors last."""
     is_hello = link.keys is None and not link.handshake.pending_welcome
+    rank = 2 - (link.audience == Audience.REGION) - link.is_own_replica
     unanswered_count = is_hello * link.handshake.unanswered_count
-    return HANDSHAKE_RANKS[link.audience], unanswered_count, is_hello, link.audience
+    return rank, unanswered_count, is_hello, link.audience
