@@ -4,7 +4,8 @@
 
 Each link kept to 200 B/s, but a leader had about 20 links, and a frame served one of them. One radio for each node needs a frame
 that is charged once and reaches several stations, and one scheduler in place of a budget for each link. Frames also went over the air in clear.
-The last commit with the earlier frames is 0b0602d0.
+The last commit with the earlier frames is 0b0602d0. This file has the first design. [The results](one-radio-results.md) have what changed when one transmitter became the only mode:
+the handshake, the audiences, the tags between regions and the share of backfill.
 
 ## Decisions
 
