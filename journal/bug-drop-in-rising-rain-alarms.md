@@ -17,7 +17,10 @@ statistic of an unseen obstruction over to a remembered one. A step beyond the d
 | 25%, 200 s, 20 m | 18 | 4 |
 | 15%, 150 s, 25 m | 6 | 2 |
 
-**Open.** The last column is not 0. In seed 3430015 the rain field absorbs the drop, and its end still alarms. That case is an expected failure
+**A drop that grows with the rain.** The dip had one depth in cps, but a shadow hides a fraction of the rate, so its end in a shower's peak is higher than its start. It now follows
+the fitted field. For the middle row, 5 of 80 fresh sites alarm (seeds from 5120000), against 10. The same 22 of 40 target sources in a first shower's rise alarm, at the same mean delay.
+
+**Open.** In two of those five, the dip led by 4 nats until its bins were merged, after 4 minutes. The last column is not 0. In seed 3430015 the rain field absorbs the drop, and its end still alarms. That case is an expected failure
 (`HIDDEN_DROP`).
 
 **Tests.** `tests/engine/test_restarts_and_dips.py`, and the recording in `tests/known_issues/test_open_engine.py`.

@@ -31,8 +31,22 @@ Sites of 12 (64 detectors, siting spread 12%) on which a 4 cps source alarms an 
 Nor did any in 78 campaign seeds from 3560100 (`false-clear`, `hotspot`, `strong`, `uneven`, `gradual`, `stacks`, `yard`).
 The cells around a removal can become `unverified`, because a weaker source may have stayed.
 
+**A lower margin from the target's strength on.** Most stacks fit a source of under 2 cps, and only a removal of about the target can hide one. These are recorded tests of
+80 removals of 3.5 to 5.5 cps, and of 240 obstructions, a third of them wide and round (seeds from 5131000).
+
+| Margin in nats | Removals found | Obstructions taken for one: any strength | From 2.5 cps |
+|---|---|---|---|
+| 6.9 | 32 | 0 | 0 |
+| 4 | 53 | 0 | 0 |
+| 2 | 70 | 5 | 2 |
+| 0 | 77 | 37 | 12 |
+
+A drop of 0.7 times the target now needs 3 nats. On 40 fresh sites (from 5132000), the source returns 20 minutes later: 7 end `clear`, against 10. Of 160 obstructions that leave, none alarms, and 110 end `clear`, against 111.
+
 **Open.**
-- The removal of about 5 cps misses the margin on half of the sites, and stays an obstruction.
+- Six of those 7 sources are 23 to 29 m from the nearest detector. Their drop fits a wide object within 2.4 nats, and the levels give under 1. The counts after the return are the calibration's, so the region answers as if the source had never left.
+  A margin of 0 would list them, and 1 obstruction in 20 with them. I expected an oracle to show that nothing better exists. It did not: if it may assume the campaigns' narrow stacks, it finds all 400 removals at 1% of the stacks.
+  So the limit is the prior of wide objects, and not the counts.
 - The last 1 cps of a slow decay stays an obstruction, and slows alarms there as a stack does.
 
 **Later.** `bug-source-soon-after-removal.md`, `bug-stack-taken-for-removal.md`, `bug-removal-forgets-stacks.md` and `bug-misdated-removal.md`.

@@ -229,6 +229,15 @@ def test_a_seen_stack_beside_a_removal_raises_no_alarm_as_it_leaves(removed_cps,
     assert list_incidents(site.replay()[1]) == []
 
 
+@pytest.mark.parametrize("seed", [5132004, 5132024])
+def test_a_target_source_that_was_removed_and_returns_is_not_cleared(seed):
+    site = SyntheticSite(2300, seed)
+    point, strength_cps = site.generator.uniform(70, 320, 2), site.generator.uniform(3.5, 5.5)
+    site.add_source(point, strength_cps, 0, 1000)
+    site.add_source(point, strength_cps, 2200)
+    assert_located_suspicion(site.replay()[1], point, 2400)
+
+
 def test_a_strong_removal_beside_a_border_raises_no_alarm():
     """One region has a ghost track from the removal, and a detector that it takes for bursting."""
     site, config = build_site(build_lattice(20, 9, 38.0)), Config()

@@ -68,7 +68,16 @@ HIDDEN_DROP = pytest.mark.xfail(reason="the field absorbs the drop", raises=Asse
 
 
 @pytest.mark.parametrize(
-    "seed", [3430002, 3430004, 3430005, 3430006, pytest.param(3430015, marks=HIDDEN_DROP)]
+    "seed",
+    [
+        3430002,
+        3430004,
+        3430005,
+        3430006,
+        5120005,
+        5120006,
+        pytest.param(3430015, marks=HIDDEN_DROP),
+    ],
 )
 def test_an_obstruction_that_arrives_in_rising_rain_raises_no_alarm_as_it_leaves(seed):
     assert list_incidents(build_shaded_site(seed)[0].replay()[1]) == []

@@ -36,6 +36,7 @@ from gammamesh.engine.long_term_peaks import classify_peak, list_peak_points
 from gammamesh.engine.long_term_reviewer import (
     MARGIN_NATS,
     MAX_LEAD_NATS,
+    MIN_TARGET_SHARE,
     PERIOD_S,
 )
 from gammamesh.engine.parameters import PARAMETERS
@@ -61,6 +62,10 @@ EXPLAINED_SHARE = 0.5
 
 CONFIRMATION_NATS = MARGIN_NATS + MAX_LEAD_NATS
 """The odds of a removal that ends a listed peak."""
+
+TARGET_MARGIN_NATS = 3.0
+"""[tuned] The odds of a removal of about the target or more. If it stayed an obstruction, a target
+source would pass for its end, and be `clear` (journal/bug-removed-calibration-source.md)."""
 
 SETTLING_RATIO = 2
 """[tuned] The counts must be steady for this multiple of the time that their fall has taken."""
@@ -195,11 +200,12 @@ class RemovalReviewer:
             standing = find_calibration_peaks(geometry, levels_cps, self._tables.cells.target_cps)
             is_standing = self._is_near_any(peak.point, [item.point for item in standing])
             level_nats = 0.0 if is_standing else max(level_nats, CONFIRMATION_NATS)
+        is_target = peak.strength_cps >= MIN_TARGET_SHARE * self._tables.cells.target_cps
         if peak.source_nats < max(
             PARAMETERS.change_nats,
             peak.fault_nats,
             rival_nats - MAX_LEAD_NATS - MARGIN_NATS,
-            rival_nats + MARGIN_NATS - level_nats,
+            rival_nats + (TARGET_MARGIN_NATS if is_target else MARGIN_NATS) - level_nats,
         ):
             return None
         squares = (PARAMETERS.source_scatter_sd * template) ** 2

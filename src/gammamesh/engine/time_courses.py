@@ -97,18 +97,22 @@ def measure_steps(fit: Fit, slots: Indexes, template: Floats) -> tuple[Floats, F
 
 
 def _compare_dips(
-    edges_s: Floats, scores: Floats, information: Floats, index: int, first_s: int
+    edges_s: Floats, scores: Floats, information: Floats, rates: Floats, index: int, first_s: int
 ) -> float:
     """Return the odds that the step at edge `index` only ends a drop at an edge from `first_s` on.
 
+    A shadow hides a fraction of the background, so the drop follows the relative `rates` [bins].
     A source may also arrive as a drop ends, so a step beyond that drop still counts for it.
     """
     if index == 0:
         return IMPOSSIBLE
     score, precision = scores[index], information[index, index] + 1e-30
-    crosses = information[index, :index]
-    dip_scores = score - scores[:index]
-    dip_precisions = np.maximum(precision - 2 * crosses + information.diagonal()[:index], 1e-30)
+    depths = np.triu(np.tile(rates[:index] / rates[index], (index, 1)))
+    drops = np.diff(depths, prepend=0, append=1)  # [start, edge], less the step at `index`
+    weighted = drops @ information[: index + 1, : index + 1]
+    crosses = weighted[:, index]
+    dip_scores = score - drops @ scores[: index + 1]
+    dip_precisions = np.maximum(precision - 2 * crosses + (weighted * drops).sum(axis=1), 1e-30)
     dip_nats = np.maximum(dip_scores, 0) ** 2 / (2 * dip_precisions)
     slopes = (precision - crosses) / dip_precisions
     rest_precisions = np.maximum(precision - slopes**2 * dip_precisions, 1e-9 * precision)
@@ -148,4 +152,5 @@ def compare_time_courses(
     )
     shortfalls /= 1 + 2 * max(step_nats, 0) * COURSE_ERROR_SD**2
     rain_nats, drift_nats = (-np.logaddexp(shortfalls, -PARAMETERS.gradual_arrival_nats)).tolist()
-    return CourseOdds(rain_nats, drift_nats, _compare_dips(*arguments, index, first_dip_s))
+    rates = np.maximum(1 + fit.states[1:, smoother.FIELD, slots[0]], smoother.MIN_NOISE_RATIO)
+    return CourseOdds(rain_nats, drift_nats, _compare_dips(*arguments, rates, index, first_dip_s))
