@@ -20,6 +20,7 @@ from pathlib import Path
 from typing import Annotated
 
 import msgspec
+import numpy as np
 import typer
 
 from benchmarks.multi_machine import read_json
@@ -28,7 +29,7 @@ from gammamesh.desk.credentials import load_credentials
 from gammamesh.evaluation.chaos.readers import Recording
 from gammamesh.evaluation.chaos.run import DRAIN_S
 from gammamesh.evaluation.history.collection import build_manifest, collect_files
-from gammamesh.evaluation.history.events import Fault, Recovery
+from gammamesh.evaluation.history.events import Fault, Manifest, Recovery
 from gammamesh.evaluation.history.files import EventWriter, write_truth
 from gammamesh.evaluation.workers import start_workers
 from gammamesh.importers.site_file import read_site
@@ -38,6 +39,7 @@ from gammamesh.runtime.clock import SiteClock
 from gammamesh.runtime.files import write_json
 from gammamesh.runtime.resources import count_cores
 from gammamesh.simulator.control import ControlDirectory, LinkCut
+from gammamesh.simulator.ground_truth.scenario import Scenario
 from gammamesh.simulator.ground_truth.world import World
 from gammamesh.simulator.processes import ProcessRecord
 
@@ -74,12 +76,11 @@ def record_readers(
     load, history = read_json(directory / "load.json", Load), directory / "history"
     records = read_json(directory / "processes.json", list[ProcessRecord])
     plan = read_process_plan(directory / "plan", records[0].name)
-    world = World(read_site(directory / "site.csv"), load.build_truth())
+    world = World(read_site(directory / "site.csv"), load.scenario)
     target_cps = plan.config.detection.target_strength_cps
     manifest = build_manifest(plan.desk, load.scenario, world, target_cps)
     manifest.clock_error_s, manifest.traffic = CLOCK_ERROR_S, load.traffic
-    counts = world.draw_counts(manifest.start_s, manifest.end_s - manifest.start_s)
-    write_truth(history, manifest, counts)
+    write_truth(history, manifest, [])  # `add-faults` joins the detector hosts' counts.
     clock = SiteClock(1.0, manifest.start_s, start_unix_s)
     ControlDirectory(history).write_clock(clock)
     clock.sleep_until(manifest.start_s)
@@ -91,16 +92,25 @@ def record_readers(
         clock.sleep_until(manifest.end_s + drain_s)
 
 
+def collect_process(directory: Path, record: ProcessRecord) -> None:
+    plan, history = read_process_plan(directory / "plan", record.name), directory / "history"
+    collect_files(plan, Path(record.data_directory), history)
+    if rows := [detector.address for detector in plan.detectors]:
+        truth = read_json(directory / "truth.json", Scenario)
+        world = World(read_site(directory / "site.csv"), truth, rows)
+        counts = world.draw_counts(truth.calibration_s, truth.duration_s - truth.calibration_s)
+        np.savez_compressed(history / f"counts-{plan.name}.npz", rows=rows, counts=counts)
+
+
 @application.command("collect")
 def collect_machine(directory: Path, host: Annotated[str, typer.Option()]) -> None:
     addresses, history = [], directory / "history"
     history.mkdir(exist_ok=True)
     records = read_json(directory / "processes.json", list[ProcessRecord])
-    plans = [read_process_plan(directory / "plan", record.name) for record in records]
-    data_directories = [Path(record.data_directory) for record in records]
     with start_workers(count_cores()) as pool:
-        list(pool.map(collect_files, plans, data_directories, repeat(history)))
-    for plan in plans:
+        list(pool.map(collect_process, repeat(directory), records))
+    for record in records:
+        plan = read_process_plan(directory / "plan", record.name)
         addresses += [detector.address for detector in plan.detectors]
         addresses += [get_replica_address(item.layout.region, item.rank) for item in plan.replicas]
         addresses += [get_desk_address(plan.desk.desk_index)] if plan.desk else []
@@ -111,6 +121,10 @@ def collect_machine(directory: Path, host: Annotated[str, typer.Option()]) -> No
 def add_faults(directory: Path, faults_path: Path) -> None:
     history = directory / "history"
     clock = ControlDirectory(history).read_clock()
+    parts = [np.load(path) for path in history.glob("counts-*.npz")]
+    order = np.concatenate([part["rows"] for part in parts]).argsort()
+    counts = np.hstack([part["counts"] for part in parts])[:, order]
+    write_truth(history, read_json(history / "manifest.json", Manifest), counts)
 
     def list_addresses(hosts: list[str]) -> list[int]:
         paths = (history / f"addresses-{host}.json" for host in hosts)

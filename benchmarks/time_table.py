@@ -336,7 +336,9 @@ def print_report(directory: Path) -> None:
     print_table("The last regions.", ["Region", "Finished, p99", *REGION_HEADER], rows)
     print_machines(machines)
     counts = np.zeros((end_s, scenario.detector_count), np.int32)
-    world, start_s = World(city.site, load.build_truth()), scenario.calibration_s
+    # The check needs only which readings exist, and the traffic would take minutes to draw.
+    world = World(city.site, replace(scenario, sources=(), faults=load.traffic.gaps))
+    start_s = scenario.calibration_s
     counts[start_s:] = world.draw_counts(start_s, end_s - start_s)
     result = score_decisions(decisions, scenario, counts, load.traffic)
     for machine in machines.values():
