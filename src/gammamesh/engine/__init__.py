@@ -28,7 +28,7 @@ _EXPORTS = {
     "logged_paths": ("LoggedPath",),
     "monitor": ("RegionMonitor", "calibrate_region", "transfer_state"),
     "offline": ("CHUNK_S", "find_sources", "read_levels", "trace_background"),
-    "pacing": ("PAUSE_HANDLER", "LogGate", "offer_pause"),
+    "pacing": ("BACKLOG_READER", "PAUSE_HANDLER", "LogGate", "offer_pause"),
     "publisher": ("mark_outage", "restate_decision"),
     "quarantine": ("LISTED_S",),
     "readings": ("LATE_S", "PAGE_S"),
@@ -59,7 +59,7 @@ if TYPE_CHECKING:
     from gammamesh.engine.logged_paths import LoggedPath
     from gammamesh.engine.monitor import RegionMonitor, calibrate_region, transfer_state
     from gammamesh.engine.offline import CHUNK_S, find_sources, read_levels, trace_background
-    from gammamesh.engine.pacing import PAUSE_HANDLER, LogGate, offer_pause
+    from gammamesh.engine.pacing import BACKLOG_READER, PAUSE_HANDLER, LogGate, offer_pause
     from gammamesh.engine.publisher import mark_outage, restate_decision
     from gammamesh.engine.quarantine import LISTED_S
     from gammamesh.engine.readings import LATE_S, PAGE_S

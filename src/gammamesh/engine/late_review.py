@@ -4,6 +4,7 @@ import numpy as np
 
 from gammamesh.engine.changes import ChangeKind
 from gammamesh.engine.history import FINE_PAGE_COUNT
+from gammamesh.engine.pacing import get_backlog_s
 from gammamesh.engine.past_sources import PastSources
 from gammamesh.engine.readings import LATE_S, PAGE_S, sum_rows
 from gammamesh.engine.rerun import EngineFactory, Rerun
@@ -18,6 +19,9 @@ MAX_PAGE_COUNT = 8
 
 LEADER_FITS_PER_S, FOLLOWER_FITS_PER_S, MAX_FIT_CREDIT = 12, 2, 24
 """[spec] A fit and its tests take about 5 ms. The first fit of each page is not counted."""
+
+MAX_BACKLOG_S = 0.5
+"""[spec] No step starts once the present has waited this long, whatever the credit."""
 
 BRIEF_RISE_S, BRIEF_RISE_SIGMAS = 4, 3.5
 """[tuned] A page is also tested as of the end of each such rise of one slot."""
@@ -65,14 +69,17 @@ class LateReview:
     def _continue_rerun(self) -> bool:
         """Score up to `_rerun_end_s`. Return whether there is credit for a further page."""
         while (rerun := self._rerun) and rerun.state.time_s + 1 < self._rerun_end_s:
-            if self._fit_credit <= 0:
+            if not self._has_spare_time():
                 return False
             fit_count = rerun.fit_count
             rerun.review_next(self._store, self._rerun_end_s)
             self._fit_credit -= rerun.fit_count - fit_count
             if rerun.state.time_s + 1 == self._rerun_end_s:
                 self._sources.adopt_findings(rerun, is_last=False)
-        return self._fit_credit > 0
+        return self._has_spare_time()
+
+    def _has_spare_time(self) -> bool:
+        return self._fit_credit > 0 and get_backlog_s() < MAX_BACKLOG_S
 
     def _test_next_page(self, filling: set[int]) -> bool:
         """Start, extend or finish the rerun, or pass a page. Return whether it has done any.

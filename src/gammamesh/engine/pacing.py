@@ -2,6 +2,9 @@
 
 Nothing touches a suspended engine, so its results do not depend on where it pauses. The engine
 of another region may run meanwhile: no module-level buffer may be in use across a pause point.
+
+Only `get_backlog_s` lets time change a result: an engine that is behind defers its tests of the
+past, and skips retests. See journal/scoring-backlog.md.
 """
 
 from collections.abc import Callable
@@ -9,12 +12,18 @@ from contextvars import ContextVar
 from dataclasses import dataclass
 
 PAUSE_HANDLER: ContextVar[Callable[[], None] | None] = ContextVar("pause_handler", default=None)
+BACKLOG_READER: ContextVar[Callable[[], float]] = ContextVar("backlog_reader", default=float)
 
 
 def offer_pause() -> None:
     """Call this between fits, at least once in 10 ms of CPU. Without a handler it does nothing."""
     if (handler := PAUSE_HANDLER.get()) is not None:
         handler()
+
+
+def get_backlog_s() -> float:
+    """Return for how long the caller has had work for this engine without a break, or 0."""
+    return BACKLOG_READER.get()()
 
 
 @dataclass(slots=True)

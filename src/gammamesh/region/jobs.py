@@ -6,7 +6,7 @@ from collections.abc import Callable
 
 from greenlet import greenlet
 
-from gammamesh.engine import PAUSE_HANDLER
+from gammamesh.engine import BACKLOG_READER, PAUSE_HANDLER
 
 SLICE_S = 0.01
 """Work that can wait stops at its next pause point once a turn has lasted this long."""
@@ -27,7 +27,7 @@ class Scheduler:
     """
 
     def __init__(self, read_clock: Callable[[], float] = lambda: 0.0) -> None:
-        self._read_clock = read_clock
+        self.read_clock = read_clock
         self._waiting: deque[JobQueue] = deque()
         self._slice_count = 0
         self._rested_at = -math.inf
@@ -38,13 +38,13 @@ class Scheduler:
         return bool(self._waiting)
 
     def start_turn(self) -> None:
-        self._turn_deadline = self._read_clock() + SLICE_S
+        self._turn_deadline = self.read_clock() + SLICE_S
 
     def is_turn_over(self) -> bool:
-        return self._read_clock() >= self._turn_deadline
+        return self.read_clock() >= self._turn_deadline
 
     def get_rest_s(self) -> float:
-        return max(self._rested_at - self._read_clock(), 0.0)
+        return max(self._rested_at - self.read_clock(), 0.0)
 
     def get_longest_turn_ms(self) -> int:
         """Return the CPU time of the longest recent turn, or 0 if the loop does not measure it."""
@@ -81,8 +81,8 @@ class Scheduler:
         return progressed
 
     def _resume_queue(self, queue: "JobQueue") -> bool:
-        started_at, has_progressed = self._read_clock(), queue.resume()
-        ended_at = self._read_clock()
+        started_at, has_progressed = self.read_clock(), queue.resume()
+        ended_at = self.read_clock()
         self._rested_at = ended_at + REST_FACTOR * (ended_at - started_at - MAX_UNRESTED_S)
         return has_progressed
 
@@ -100,6 +100,7 @@ class JobQueue:
         self._scheduler = scheduler
         self._jobs: deque[Job] = deque()
         self._started: greenlet | None = None
+        self._busy_since = 0.0
 
     @property
     def has_work(self) -> bool:
@@ -114,6 +115,7 @@ class JobQueue:
         had_work = self.has_work
         self._jobs.append(job)
         if not had_work:
+            self._busy_since = self._scheduler.read_clock()
             self._scheduler.add_queue(self)
 
     def resume(self) -> bool:
@@ -137,6 +139,7 @@ class JobQueue:
 
     def _run_next_job(self) -> None:
         PAUSE_HANDLER.set(self._pause)
+        BACKLOG_READER.set(lambda: self._scheduler.read_clock() - self._busy_since)
         self._jobs.popleft()()
 
     def _pause(self) -> None:
