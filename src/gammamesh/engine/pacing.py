@@ -4,12 +4,14 @@ Nothing touches a suspended engine, so its results do not depend on where it pau
 of another region may run meanwhile: no module-level buffer may be in use across a pause point.
 
 Only `get_backlog_s` lets time change a result: an engine that is behind defers its tests of the
-past, and skips retests. See journal/scoring-backlog.md.
+past, shortens its searches and skips retests. See journal/scoring-backlog.md.
 """
 
 from collections.abc import Callable
 from contextvars import ContextVar
 from dataclasses import dataclass
+
+MAX_SEARCH_BACKLOG_S = 4.0
 
 PAUSE_HANDLER: ContextVar[Callable[[], None] | None] = ContextVar("pause_handler", default=None)
 BACKLOG_READER: ContextVar[Callable[[], float]] = ContextVar("backlog_reader", default=float)
@@ -24,6 +26,11 @@ def offer_pause() -> None:
 def get_backlog_s() -> float:
     """Return for how long the caller has had work for this engine without a break, or 0."""
     return BACKLOG_READER.get()()
+
+
+def is_behind() -> bool:
+    """Return whether searches must stop early, so that the engine can reach the present."""
+    return get_backlog_s() > MAX_SEARCH_BACKLOG_S
 
 
 @dataclass(slots=True)

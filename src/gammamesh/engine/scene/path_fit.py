@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from scipy.linalg import lapack
 
 from gammamesh.engine.arrays import Floats
-from gammamesh.engine.pacing import offer_pause
+from gammamesh.engine.pacing import is_behind, offer_pause
 from gammamesh.engine.scene.path import (
     BEAMS,
     MOVING_SPREADS,
@@ -29,7 +29,7 @@ from gammamesh.engine.scene.path_kernels import sum_bins, whiten_terms
 from gammamesh.engine.scene.path_window import HUBER_SIGMAS, PathWindow, compute_costs
 from gammamesh.engine.scene.priors import ABSENT, Prior
 
-STEP_COUNT = 10
+STEP_COUNT, HURRIED_STEP_COUNT = 10, 2
 """[spec] The most steps of one fit. A scene that has been fitted before takes about two."""
 
 CONVERGED_NATS = 0.5
@@ -52,6 +52,7 @@ class PathScene:
     def __init__(
         self, window: PathWindow, prior: Prior, paths: Sequence[Path], levels: Floats | None = None
     ) -> None:
+        offer_pause()
         self.window, self.prior, self.paths = window, prior, list(paths)
         self.levels = np.zeros_like(window.loadings[:, 0]) if levels is None else levels
         self.signatures = [
@@ -94,6 +95,7 @@ class PathFit:
     """
 
     def __init__(self, scene: PathScene) -> None:
+        offer_pause()
         self.scene, window, paths = scene, scene.window, scene.paths
         self._roots = roots = np.sqrt(HUBER_SIGMAS / np.abs(scene.residuals).clip(HUBER_SIGMAS))
         self._weights, self._residuals = scene.weights * roots, scene.residuals * roots
@@ -223,10 +225,8 @@ def _sum_suffixes(values: Floats) -> Floats:
 
 def fit_paths(scene: PathScene) -> PathFit:
     """Return the fit after at most STEP_COUNT steps."""
-    offer_pause()
     fit = PathFit(scene)
-    for _ in range(STEP_COUNT):
-        offer_pause()
+    for _ in range(HURRIED_STEP_COUNT if is_behind() else STEP_COUNT):
         if fit.pending_nats < CONVERGED_NATS or (better := fit.find_better_scene()) is None:
             break
         fit = PathFit(better)

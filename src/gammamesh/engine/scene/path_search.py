@@ -15,6 +15,7 @@ from msgspec.structs import replace
 from gammamesh.engine.arrays import Floats
 from gammamesh.engine.course import Course
 from gammamesh.engine.geometry import Geometry, build_grid
+from gammamesh.engine.pacing import is_behind
 from gammamesh.engine.scene.path import KNOT_S, Path, build_standing_path
 from gammamesh.engine.scene.path_fit import PathFit, PathScene, fit_paths
 from gammamesh.engine.scene.path_window import PathWindow
@@ -83,6 +84,9 @@ class PathSearch:
         scene = PathScene(window, self._priors[Kind.SOURCE], [*paths, *trials])
         for index in range(len(scene.paths)):
             scene = self._retime_onset(scene, index)
+        if is_behind():
+            fit = fit_paths(self._turn_paths(scene, courses))
+            return self._build_solution(fit, fit, len(paths))
         fullest = fewer = fit_paths(scene)
         source = self._propose_source(fewer) if len(trials) < MAX_TRIAL_COUNT else None
         if source is not None:
@@ -104,16 +108,19 @@ class PathSearch:
             is_unlikely = certain is fullest and fullest.nats < fewer.nats + LIKELY_NATS
             fullest = fewer if is_unlikely else fullest
             certain = self._choose_scene(certain, fewer, index)
-        self._trials = fullest.scene.paths[len(paths) :]
+        return self._build_solution(fullest, certain, len(paths))
+
+    def _build_solution(self, fullest: PathFit, certain: PathFit, path_count: int) -> Solution:
+        self._trials = fullest.scene.paths[path_count:]
         steps_cps = np.zeros(self._geometry.slot_count)
-        for rates_cps in fullest.scene.rates_cps[len(paths) :]:
+        for rates_cps in fullest.scene.rates_cps[path_count:]:
             steps_cps += rates_cps[-1]
         subtracted = summary = fullest.summarize_paths()
         if certain is not fullest:
             # A step that is only likely must not widen the spreads, or they would hide it.
             spreads = [path.spreads for path in summary]
             subtracted = list(map(Path.replace_spreads, certain.summarize_paths(), spreads))
-        gains = [fullest.scene.compute_gains(index) for index in range(len(paths))]
+        gains = [fullest.scene.compute_gains(index) for index in range(path_count)]
         return Solution(summary, subtracted, steps_cps, gains)
 
     def _turn_paths(self, scene: PathScene, courses: Sequence[Course]) -> PathScene:
