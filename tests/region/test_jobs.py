@@ -4,7 +4,7 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from gammamesh.engine.pacing import offer_pause
+from gammamesh.engine.pacing import get_backlog_s, offer_pause
 from gammamesh.evaluation.simulation.cpu import ChargingScheduler
 from gammamesh.region.jobs import FAIR_SLICE_PERIOD, SLICE_S, JobQueue
 
@@ -80,3 +80,21 @@ def test_an_exception_after_a_pause_reaches_the_loop():
     JobQueue(scheduler).submit(lambda: (offer_pause(), 1 / 0))
     with pytest.raises(ZeroDivisionError):
         scheduler.run_slice()
+
+
+def test_the_backlog_lasts_from_the_first_job_until_the_queue_is_empty():
+    scheduler, backlogs_s = create_scheduler(3.0), []
+    queue = JobQueue(scheduler)
+
+    def record_backlog():
+        offer_pause()
+        backlogs_s.append(get_backlog_s())
+
+    for job_count in (3, 1):
+        for _ in range(job_count):
+            queue.submit(record_backlog)
+        while scheduler.has_work:
+            scheduler.start_turn()
+            scheduler.run_slice()
+    assert backlogs_s == [3, 6, 9, 3]
+    assert get_backlog_s() == 0
