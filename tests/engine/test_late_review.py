@@ -5,8 +5,7 @@ from contextvars import copy_context
 import numpy as np
 import pytest
 
-from gammamesh.engine import BACKLOG_READER, LATE_S, PAGE_S, RegionMonitor
-from gammamesh.engine.second_review import SecondReview
+from gammamesh.engine import BACKLOG_READER, PAGE_S, RegionMonitor
 from gammamesh.model.decision import Verdict
 from tests.engine.builders.late_review import POINTS, start_backfill
 from tests.engine.synthetic import CONFIG, list_incidents
@@ -24,22 +23,10 @@ def test_every_source_of_a_deferred_page_alarms(has_restart):
     assert len(list_incidents(decisions)) == len(POINTS)
 
 
-def test_an_engine_that_is_behind_reviews_only_page_ends_and_defers_the_past(monkeypatch):
+def test_an_engine_with_a_backlog_defers_the_past_and_withholds_clear():
     site, monitor = start_backfill()
-    reviewed_s, review_second = [], SecondReview.review_second
-
-    def record_and_review(review, *arguments):
-        reviewed_s.append(review.time_s)
-        review_second(review, *arguments)
-
-    monkeypatch.setattr(SecondReview, "review_second", record_and_review)
-    first_s, last_s = monitor.time_s + 1, monitor.time_s + PAGE_S
     context = copy_context()
-    context.run(BACKLOG_READER.set, lambda: LATE_S + 1)
-    context.run(monitor.catch_up, last_s)
-    assert reviewed_s == [
-        time_s for time_s in range(first_s, last_s + 1) if (time_s + 1) % PAGE_S == 0
-    ]
-    decisions = context.run(monitor.advance, last_s)
-    assert all(decision.verdict is not Verdict.CLEAR for decision in decisions)
-    assert len(list_incidents(decisions + monitor.advance(site.end_s - 1))) == len(POINTS)
+    context.run(BACKLOG_READER.set, lambda: 1.0)
+    deferred = context.run(monitor.advance, monitor.time_s + PAGE_S)
+    assert {decision.verdict for decision in deferred} <= {Verdict.UNDECIDED}
+    assert len(list_incidents(monitor.advance(site.end_s - 1))) == len(POINTS)
