@@ -1,7 +1,7 @@
 """Follows each moving source, until it ends or stands again.
 
 A sequential test of the straight paths from a source's course decides whether it is still there.
-Once it is, the paths of all moving sources are fitted together, and each gives a new course.
+Once it is, the paths of adjacent moving sources are fitted together, and each gives a new course.
 """
 
 import math
@@ -168,11 +168,7 @@ class MoverTracker:
         self._withdraw_faults(track.path)
         if track.path.first_s < course.time_s:
             self._paths.extend_path(track, fit, course.time_s)
-            courses = {
-                other: other.course
-                for other in self._state.tracks
-                if other.course and other.path and other.path.end_s == course.time_s
-            }
+            courses = self._paths.find_group(track, self._paths.list_courses(course.time_s))
             self._paths.fit_paths(courses, fit, course.time_s)
             course = courses[track] = track.path.build_course(course.time_s, course.since_s)
             for other in courses:
@@ -209,9 +205,11 @@ class MoverTracker:
         for track in tracks:
             if track not in present:
                 self._end(track, previous[track], fit, end_s)
-        if any(self._paths.is_due(track, found[track][1]) for track in present):
-            self._paths.fit_paths({track: found[track][1] for track in present}, fit, end_s)
-            for track in present:  # beside another source, only the joint fit tells them apart
+        for courses in self._paths.group_tracks({track: found[track][1] for track in present}):
+            if not any(map(self._paths.is_due, courses, courses.values())):
+                continue
+            self._paths.fit_paths(courses, fit, end_s)
+            for track in courses:  # beside another source, only the joint fit tells them apart
                 supports[track] = max(
                     supports[track], self._paths.measure_support(track) - PATH_NATS
                 )

@@ -1,5 +1,6 @@
 """Keeps each moving track's path fitted to the newest counts, and subtracted from the history."""
 
+import itertools
 import math
 from collections.abc import Iterable, Mapping
 
@@ -32,8 +33,8 @@ from gammamesh.engine.track_changes import TrackChanges
 LEAD_S = 8
 """[tuned] A source may have begun to move this long before its standing excess changed."""
 
-JOINT_SPACINGS = 4.0
-"""[spec] For the CPU: a moving source that is farther from a departing one is not refitted."""
+JOINT_SPACINGS, MAX_GROUP_SIZE = 3.0, 2
+"""[spec] For the CPU: the distance within which paths are fitted together, and their number."""
 
 MAX_REPORT_AGE_S = 24
 """[spec] A source that has moved is reported again sooner."""
@@ -67,6 +68,7 @@ class TrackPaths:
         self._detectors: Detectors | None = None
         self._supports: dict[Track, float] = {}
         self._subtracted: dict[Track, Path] = {}
+        self._trials: dict[Track, list[Path]] = {}
 
     def start_path(self, track: Track, course: Course, fit: Fit, path: Path | None) -> None:
         """Give `track` a `path`, or one up to `course`, in place of the points where it stood."""
@@ -79,8 +81,9 @@ class TrackPaths:
             else:
                 state.changes[key].end = change.end
         track.course, track.path, track.passage_ids = course, path or first, {}
-        self._subtracted = {t: p for t, p in self._subtracted.items() if t in state.tracks}
-        self._subtracted.pop(track, None)
+        for cache in self._supports, self._subtracted, self._trials:
+            for other in [item for item in cache if item is track or item not in state.tracks]:
+                del cache[other]
 
     def _plan_path(
         self, track: Track, course: Course, fit: Fit, changes: dict[int, Change]
@@ -130,12 +133,8 @@ class TrackPaths:
         plans = [self._plan_path(track, item, fit, changes) for item in (resting, course)]
         anchor = resting._replace(sd_m=geometry.spacing_m, time_s=span[0])
         starts = [replace(path, end_s=end_s, anchor=anchor) for path, _ in plans]
-        movers = [
-            other
-            for other in self._state.tracks
-            if other.path and other.course and other.path.end_s == end_s
-            if math.dist(other.course.point, resting.point) < JOINT_SPACINGS * geometry.spacing_m
-        ]
+        courses = self.list_courses(end_s) | {track: resting}
+        movers = [other for other in self.find_group(track, courses) if other is not track]
         paths = [self._anchor_path(other) for other in movers]
         window = self._build_window(movers, [*starts, *paths], changes | plans[0][1], fit, end_s)
         return find_departure(window, self._source_prior, starts, paths)
@@ -178,15 +177,43 @@ class TrackPaths:
         """
         paths = [self._anchor_path(track) for track in courses]
         window = self._build_window(courses, paths, self._state.changes, fit, end_s)
-        paths, subtracted, steps_cps, gains = self._search.improve_paths(
-            window, paths, [*courses.values()]
-        )
-        self._supports = {
-            track: float(nats[window.times_s > _get_motion(track)[1].time_s].sum())
-            for track, nats in zip(courses, gains, strict=True)
+        trials = max((self._trials.get(track, []) for track in courses), key=len)
+        solution = self._search.improve_paths(window, paths, [*courses.values()], trials)
+        for index, track in enumerate(courses):
+            is_new = window.times_s > _get_motion(track)[1].time_s
+            self._supports[track] = float(solution.gains[index][is_new].sum())
+            self._subtracted[track], self._trials[track] = (
+                solution.subtracted[index],
+                solution.trials,
+            )
+            track.path, track.steps_cps = solution.paths[index], solution.steps_cps
+
+    def group_tracks(self, courses: dict[Track, Course]) -> list[dict[Track, Course]]:
+        """Split `courses` into the groups that are fitted together, from the closest pair on.
+
+        A fit's time grows with the cube of its paths. It subtracts those of the other groups.
+        """
+        groups = {track: {track: course} for track, course in courses.items()}
+        distances_m = {
+            (one, other): math.dist(courses[one].point, courses[other].point)
+            for one, other in itertools.combinations(courses, 2)
         }
-        for track, path, other in zip(courses, paths, subtracted, strict=True):
-            track.path, track.steps_cps, self._subtracted[track] = path, steps_cps, other
+        for one, other in sorted(distances_m, key=distances_m.__getitem__):
+            is_near = distances_m[one, other] < JOINT_SPACINGS * self._geometry.spacing_m
+            if is_near and len(joined := groups[one] | groups[other]) <= MAX_GROUP_SIZE:
+                groups |= dict.fromkeys(joined, joined)
+        return [group for track, group in groups.items() if track is next(iter(group))]
+
+    def find_group(self, track: Track, courses: dict[Track, Course]) -> dict[Track, Course]:
+        return next(group for group in self.group_tracks(courses) if track in group)
+
+    def list_courses(self, end_s: int) -> dict[Track, Course]:
+        """Return the courses of the tracks whose paths end at `end_s`."""
+        return {
+            track: track.course
+            for track in self._state.tracks
+            if track.course and track.path and track.path.end_s == end_s
+        }
 
     def _anchor_path(self, track: Track) -> Path:
         """Return the path of `track`, anchored at a neighbor's recent report or at its course."""

@@ -31,6 +31,9 @@ CELL_SPACINGS, TEMPLATE_SPACINGS = 0.4, 0.23
 PROPOSAL_SHARE = 0.42
 """[tuned] Of the cost of a source's arrival: the z^2 / 2 from which one is tried."""
 
+MIN_OVERLAP_CPS = 0.1
+"""[spec] For the CPU: no step is tried at a detector to which the paths add less."""
+
 LIKELY_NATS = 3.0
 """[tuned] A step with this much evidence stays in the scene, so that no path turns towards it."""
 
@@ -56,31 +59,37 @@ def has_turned(geometry: Geometry, path: Path, course: Course) -> bool:
 class Solution(NamedTuple):
     """`paths` are fitted beside every likely step, and `subtracted` only beside the certain ones.
 
-    `steps_cps` [slots] is what the likely steps add, and `gains` each path's evidence by bin.
+    `trials` are the likely steps, which add `steps_cps` [slots]. `gains` is each path's evidence
+    by bin.
     """
 
     paths: list[Path]
     subtracted: list[Path]
+    trials: list[Path]
     steps_cps: Floats
     gains: list[Floats]
 
 
 class PathSearch:
-    """Keeps the likely steps of each search as the start of the next. They are only a cache."""
-
     def __init__(self, geometry: Geometry, priors: Priors) -> None:
         self._geometry, self._priors = geometry, priors
         spacing_m = geometry.spacing_m
         step_m = max(CELL_SPACINGS * spacing_m, geometry.cell_m)
         self._points_m = build_grid(*geometry.build_axes(step_m, MARGIN_SPACINGS * spacing_m))
         self._templates: Floats | None = None
-        self._trials: list[Path] = []
 
     def improve_paths(
-        self, window: PathWindow, paths: Sequence[Path], courses: Sequence[Course]
+        self,
+        window: PathWindow,
+        paths: Sequence[Path],
+        courses: Sequence[Course],
+        trials: Sequence[Path],
     ) -> Solution:
-        """Fit `paths` to `window`. Each may have turned to its item of `courses`."""
-        trials = [trial for trial in self._trials if trial.first_s < window.edges_s[-1]]
+        """Fit `paths` to `window`. Each may have turned to its item of `courses`.
+
+        `trials` are those of the previous solution, as a start.
+        """
+        trials = [trial for trial in trials if trial.first_s < window.edges_s[-1]]
         scene = PathScene(window, self._priors[Kind.SOURCE], [*paths, *trials])
         for index in range(len(scene.paths)):
             scene = self._retime_onset(scene, index)
@@ -111,7 +120,6 @@ class PathSearch:
         return self._build_solution(fullest, certain, len(paths))
 
     def _build_solution(self, fullest: PathFit, certain: PathFit, path_count: int) -> Solution:
-        self._trials = fullest.scene.paths[path_count:]
         steps_cps = np.zeros(self._geometry.slot_count)
         for rates_cps in fullest.scene.rates_cps[path_count:]:
             steps_cps += rates_cps[-1]
@@ -121,7 +129,7 @@ class PathSearch:
             spreads = [path.spreads for path in summary]
             subtracted = list(map(Path.replace_spreads, certain.summarize_paths(), spreads))
         gains = [fullest.scene.compute_gains(index) for index in range(path_count)]
-        return Solution(summary, subtracted, steps_cps, gains)
+        return Solution(summary, subtracted, fullest.scene.paths[path_count:], steps_cps, gains)
 
     def _turn_paths(self, scene: PathScene, courses: Sequence[Course]) -> PathScene:
         """Return `scene` with each path redirected to its course, where that lowers the cost."""
@@ -190,14 +198,17 @@ class PathSearch:
             squares_m2 = geometry.compute_squared_distances_m2(self._points_m)
             squares_m2 += (TEMPLATE_SPACINGS * geometry.spacing_m) ** 2
             self._templates = window.detectors.compute_flux(np.sqrt(squares_m2))
-        scores, informations = fit.score_steps()
-        scores = scores @ self._templates.T
-        informations = informations @ (self._templates**2).T + 1e-12
+        rates_cps = np.max([cps.max(axis=0) for cps in fit.scene.rates_cps], axis=0)
+        cells = np.flatnonzero(rates_cps[self._templates.argmax(axis=1)] > MIN_OVERLAP_CPS)
+        if not len(cells):
+            return None
+        (scores, informations), templates = fit.score_steps(), self._templates[cells].T
+        scores, informations = scores @ templates, informations @ templates**2 + 1e-12
         nats = scores.clip(0) ** 2 / (2 * informations)
         onset, cell = divmod(int(nats.argmax()), nats.shape[1])
         if nats[onset, cell] < PROPOSAL_SHARE * self._priors[Kind.SOURCE].arrival_nats:
             return None
-        x_m, y_m = self._points_m[cell].tolist()
+        x_m, y_m = self._points_m[cells[cell]].tolist()
         strength_cps = float(scores[onset, cell] / informations[onset, cell])
         first_s = window.edges_s.item(onset)
         return build_standing_path((x_m, y_m), strength_cps, first_s, geometry.slot_count)
