@@ -1,9 +1,10 @@
 """A source does not take the id of a moving one that it cannot be."""
 
 import pytest
+from msgspec.structs import replace
 
 from tests.engine.builders.backfill import add_passing_source, replay_with_outage
-from tests.engine.synthetic import START_S, SyntheticSite, list_incidents
+from tests.engine.synthetic import START_S, SyntheticSite, build_layout, list_incidents
 
 
 @pytest.mark.parametrize(("point", "expected_count"), [((320, 90), 1), ((110, 280), 2)])
@@ -34,3 +35,21 @@ def test_a_faint_source_that_arrives_where_a_strong_moving_one_vanished_gets_a_n
         site.add_source((215, 200), 3.5, START_S + 120)
         new_id_count += len(list_incidents(site.replay()[1])) == 2
     assert new_id_count >= 8
+
+
+def test_a_standing_source_is_not_merged_into_a_moving_one_that_a_neighbor_reports_beside_it():
+    layout = build_layout()
+    specs = tuple(replace(spec, region=1) for spec in layout.detectors)
+    site = SyntheticSite(240, 0, replace(layout, region=1, neighbors=(0,), detectors=specs))
+    site.add_source((40, 195), 10, START_S + 20)
+    counts, report_s = site.draw_counts(), START_S + 200
+    monitor = site.create_monitor(counts)
+    monitor.add_counts(START_S, counts[START_S:])
+    (standing,) = monitor.advance(report_s)[-1].sources
+    moving = replace(
+        standing, incident="0-1", x_m=-10, y_m=170, radius_m=30, is_moving=True, last_s=report_s
+    )
+    monitor.observe_neighbor(0, (moving,), report_s)
+    sources = [source for item in monitor.advance(site.end_s - 1) for source in item.sources]
+    assert not any(source.merged_into for source in sources)
+    assert monitor.review.publisher.last.sources[0].incident == standing.incident
