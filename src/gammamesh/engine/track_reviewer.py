@@ -149,7 +149,7 @@ class TrackReviewer:
         if outcome is Outcome.CHANGED and not is_foreign and self._scene.has_left(track):
             outcome = Outcome.ENDED if may_end else Outcome.PENDING  # the rise is something else
         if outcome is Outcome.CHANGED:
-            if not is_foreign and self._scene.has_further_source(track, result.span, fit):
+            if not is_foreign and self._scene.refute_change(track, result.span, fit):
                 return False
             if not is_foreign and tracker.change(
                 track, result.span, result.point, fit, may_end=may_end

@@ -130,9 +130,10 @@ def _sum_bins(
         own_s = [last_s]
         if inner_s and first_s // PAGE_S in history.store.pages:
             split_s = np.array([first_s, *sorted(inner_s), last_s])
-            split = sum_rows(history.read_counts(first_s, last_s), split_s - first_s)
-            if split[1].sum() >= sums[1].sum():
-                sums, own_s = split, split_s[1:].tolist()
+            counts = history.read_counts(first_s, last_s)
+            if np.count_nonzero(counts >= 0) >= sums[1].sum():
+                sums = sum_rows(drop_shadows(counts, state.dispersion), split_s - first_s)
+                own_s = split_s[1:].tolist()
         is_joined = not (was_pinned or inner_s or first_s in pinned_s)
         is_joined = is_joined and abs(shares[index] - shares[index - 1]) < GAP_SHARE
         if is_joined and end_s - edges_s[-2] < AGE_RATIO * (end_s - last_s):

@@ -15,7 +15,7 @@ from gammamesh.engine.scene.estimates import estimate_source, measure_presence
 from gammamesh.engine.scene.fit import SceneFit
 from gammamesh.engine.scene.priors import Kind
 from gammamesh.engine.scene.proposals import NEIGHBOR_SPACINGS
-from gammamesh.engine.scene.search import HYSTERESIS_NATS
+from gammamesh.engine.scene.search import HYSTERESIS_NATS, MARGIN_LIMIT_NATS
 from gammamesh.engine.scene.timing_priors import NEAR_S
 from gammamesh.engine.state import EngineState
 from gammamesh.engine.thresholds import Thresholds
@@ -145,14 +145,16 @@ class Confirmation:
         return bool(others_cps > MASKING_SHARE * rates_cps[slots].sum())
 
     def _is_certain_removal(self, removal: Component, source: Component, rates_cps: Floats) -> bool:
-        """Return whether `removal` is no stack's arrival, whose departure `source` could be."""
+        """Return whether `removal` is no stack's arrival, whose departure `source` could be.
+
+        One whose first counts left that in doubt must lead a shadow by more.
+        """
         is_doubtful = Yards(self._geometry, self._state).list_doubtful_removals(rates_cps)
         (start_s, end_s), *others = removal.changes
         is_recent = 0 <= source.changed_s - end_s < PARAMETERS.slow_deadline_s
         is_sudden = start_s == end_s and not others
-        return (
-            is_sudden and is_recent and removal.margin_nats >= HYSTERESIS_NATS and not is_doubtful
-        )
+        min_nats = MARGIN_LIMIT_NATS if is_doubtful else HYSTERESIS_NATS
+        return is_sudden and is_recent and removal.margin_nats >= min_nats
 
     def may_be_passing(self, fit: SceneFit, source: Component) -> bool:
         """Return whether a source near `source` is moving, or may have begun to move."""

@@ -3,6 +3,7 @@
 import math
 
 import numpy as np
+from msgspec.structs import replace
 
 from gammamesh.engine.absence import MIN_AGE_S
 from gammamesh.engine.fit import (
@@ -77,7 +78,8 @@ def integrate_source(fit: SceneFit, source: Component) -> JointEstimate:
     """Return the posterior of `source`. That of a faint one is summed on a grid.
 
     Near a detector it is a ring or has several modes. A position's likelihood is that of its
-    template as a step in the scene without `source`, with the other components marginalized.
+    template as a step in the scene without `source`, with the other components marginalized. The
+    templates are even, so the source's shielding counts as further scatter.
     """
     joint, window = estimate_source(fit, source), fit.window
     (start_s, end_s), *later = source.changes
@@ -88,7 +90,8 @@ def integrate_source(fit: SceneFit, source: Component) -> JointEstimate:
         return joint
     points_m = source.point + geometry.spacing_m * _OFFSETS
     local_window, scene = fit.freeze_distant_components(source.point)
-    others = SceneFit(local_window, [other for other in scene if other is not source], [source])
+    shielded = replace(source, scatter_sd=math.hypot(source.scatter_sd, DIPOLE_SD))
+    others = SceneFit(local_window, [other for other in scene if other is not source], [shielded])
     slots = geometry.compute_distances_m(source.point).argsort()[:GRID_SLOT_COUNT]
     templates = geometry.compute_responses(points_m, slots).astype(np.float32)
     scores, precisions = others.project_templates(templates, index, slots)
@@ -144,6 +147,19 @@ def measure_end_odds(fit: SceneFit, source: Component, last_s: int) -> float:
         width_s, age_s = (edges_s[index + 1] - edges_s[index - 1]) / 2, edges_s[index] - first_s
         terms.append(math.log(width_s / max(age_s, MIN_AGE_S)) - score - precision / 2)
     return sum_logs(np.array(terms))
+
+
+def measure_change(fit: SceneFit, source: Component, first_s: int) -> float:
+    """Return the most nats that a change of the position and level of `source` gains.
+
+    It is a step from `first_s` on that is linear in those three. All parameters are marginalized.
+    """
+    linearization = fit.posteriors[fit.scene.index(source)].linearization
+    templates, edges_s, nats = linearization.columns[[0, 1, -1]], fit.window.axis.edges_s, 0.0
+    for index in np.flatnonzero(edges_s[1:] > max(first_s, source.changes[-1][1])).tolist():
+        scores, gram = fit.compute_gram(templates, fit.window.profiles[index])
+        nats = max(nats, float(scores @ np.linalg.lstsq(gram, scores)[0]) / 2)
+    return nats
 
 
 def measure_presence(fit: SceneFit, source: Component, last_s: int) -> float:

@@ -22,7 +22,7 @@ from gammamesh.engine.scene.kernels import (
     sum_steps,
 )
 from gammamesh.engine.scene.linearization import Linearization
-from gammamesh.engine.scene.priors import ABSENT, Kind
+from gammamesh.engine.scene.priors import ABSENT
 from gammamesh.engine.scene.window import Window
 
 CONVERGED_NATS, CONVERGED_SHARE = 0.1, 0.08
@@ -49,7 +49,7 @@ class SceneFit:
     likelihood times prior, less log|H| / 2, with the rain field at its optimum. `pending_nats`
     is what the step H^-1 g is expected to add. `scores` are those of further
     steps of the rates, given the scene. `posteriors` has an item for each component.
-    The `removed` components leave only the typical scatter of sources with their rates.
+    The `removed` components leave only the scatter about their rates.
     """
 
     def __init__(
@@ -193,12 +193,11 @@ def _absorb_components(
     """Return the information and the scores given `parts`, and the log Bayes factor of those."""
     information = reserve_terms(window.information, len(parts) + len(removed))
     scores, end, nats = window.scores.copy(), len(window.information), 0.0
-    for part in parts:
+    for index, part in enumerate(parts + removed):
         variances, end = part.scatter_variances * part.rates_cps**2, end + 1
-        nats += absorb_steps(information[:end], scores, part.profiles[0], part.rates_cps, variances)
-    for part in removed:
-        variances, end = (window.priors[Kind.SOURCE].scatter_sd * part.rates_cps) ** 2, end + 1
-        absorb_steps(information[:end], scores, part.profiles[0], 0 * variances, variances)
+        means_cps = part.rates_cps * (index < len(parts))
+        part_nats = absorb_steps(information[:end], scores, part.profiles[0], means_cps, variances)
+        nats += part_nats * (index < len(parts))
     return information, scores, nats
 
 

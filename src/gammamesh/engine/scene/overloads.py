@@ -63,7 +63,8 @@ def fits_high_counters(fit: SceneFit) -> bool:
     totals, exposures_s = (values[max(first, 1) :] for values in window.readings[:2])
     model_cps = np.zeros(totals.shape) + window.detectors.dry_cps
     for source in (c for c in fit.scene if c.kind in (Kind.SOURCE, Kind.BEAM)):
-        model_cps += source.predict_excess(window.detectors, window.axis)[max(first, 1) :]
+        excess_cps = source.predict_excess(window.detectors, window.axis)
+        model_cps += excess_cps[max(first, 1) :] - excess_cps[0]
     shares = exposures_s / np.maximum(exposures_s.sum(axis=0), 1)
     model_cps = (shares * model_cps).sum(axis=0)
     rates_cps = totals.sum(axis=0) / np.maximum(exposures_s.sum(axis=0), 1)

@@ -210,10 +210,11 @@ class Proposer:
         templates = geometry.compute_responses(cells_m)
         sizes = templates.max(axis=1) + 1e-300
         changes = min(component.changes for component in replaced)
-        others = SceneFit(window, [c for c in fit.scene if c not in replaced], replaced)
+        scatter_sd = window.priors[Kind.SOURCE].scatter_sd
+        removed = [replace(component, scatter_sd=scatter_sd) for component in replaced]
+        others = SceneFit(window, [c for c in fit.scene if c not in replaced], removed)
         profile = window.axis.get_profiles(changes)[1]
         scores, gram = others.compute_gram(templates / sizes[:, None], profile)
-        scatter_sd = window.priors[Kind.SOURCE].scatter_sd
         for rows, levels, gain_nats in list_mixtures(scores, gram, costs):
             if len(rows) > 1 and gain_nats < MIN_MIXTURE_NATS:
                 return

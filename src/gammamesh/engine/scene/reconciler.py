@@ -29,6 +29,7 @@ from gammamesh.engine.scene.estimates import (
     estimate_source,
     integrate_source,
     join_estimates,
+    measure_change,
     measure_end_odds,
     measure_presence,
 )
@@ -52,6 +53,7 @@ from gammamesh.engine.scene.seeding import (
 from gammamesh.engine.scene.state import SceneState
 from gammamesh.engine.scene.suspects import update_items
 from gammamesh.engine.scene.timing_priors import NEAR_S
+from gammamesh.engine.scene.window import Window
 from gammamesh.engine.smoother import REFERENCE
 from gammamesh.engine.tables import Tables
 from gammamesh.engine.track import Track, TrackState
@@ -66,13 +68,13 @@ from gammamesh.engine.tracker import (
 from gammamesh.engine.yards import Yards
 from gammamesh.model.status import DetectorFault
 
-MIN_INTERVAL_S, MAX_INTERVAL_S, INTERVAL_SHARE = 2, 32, 1 / 6
+MIN_INTERVAL_S, MAX_INTERVAL_S, INTERVAL_SHARE = 2, 32, 1 / 4
 """[spec] Reviews are this share of the newest source's age apart, within these bounds."""
 
-URGENT_SIGMAS, URGENT_INTERVAL_S = 4.5, 4
-"""[tuned] An unexplained rise with this z beside a source is reviewed at this interval."""
+URGENT_INTERVAL_S = 4
+"""[tuned] Between the reviews of a young unexplained rise, and of a search that is incomplete."""
 
-FITS_PER_S, BURST_FIT_COUNT = 4, 1000
+FITS_PER_S, BURST_FIT_COUNT = 4, 2000
 """[spec] The reviews make this many fits on average, and get at most this far ahead of that."""
 
 RESERVED_FIT_COUNT = 200
@@ -130,11 +132,12 @@ class Reconciler:
             update_items(self._tables.geometry, state, None)
             return False
         times_s = [_get_time_s(change) for change in changes if change.kind is ChangeKind.SOURCE]
-        is_changed, is_urgent = self._review_sources(fit, max(times_s, default=0))
+        is_changed, rises_s = self._review_sources(fit, max(times_s, default=0))
         times_s += [c.changed_s for c in state.scene.components if c.kind is Kind.SOURCE]
         interval_s = INTERVAL_SHARE * (fit.end_s - max(times_s, default=-NEVER_S))
-        if times_s and is_urgent:
-            interval_s = min(interval_s, URGENT_INTERVAL_S)
+        for rise_s in rises_s if times_s else ():
+            rise_interval_s = max(INTERVAL_SHARE * (fit.end_s - rise_s), URGENT_INTERVAL_S)
+            interval_s = min(interval_s, rise_interval_s)
         state.scene.due_s = state.time_s + int(np.clip(interval_s, MIN_INTERVAL_S, MAX_INTERVAL_S))
         self._reviewed = self._list_stays()
         return is_changed
@@ -173,26 +176,43 @@ class Reconciler:
             _set_key(result, source, track)
         return True
 
-    def has_further_source(self, track: Track, span: Span, fit: Fit) -> bool:
-        """Return whether a rise within `span` is another source's, beside that of `track`."""
-        return self._find_further_source(track, span, fit) is not None
+    def refute_change(self, track: Track, span: Span, fit: Fit) -> bool:
+        """Return whether the source of `track` has not changed within `span`.
+
+        Either the rise is another source's, or the scene's other components explain the counts.
+        """
+        if (found := self._search_source(track, fit)) is None:
+            return False
+        result, known = found
+        if self._find_further_source(result, known, span) is not None:
+            return True
+        is_seen = known.is_single_rise and fit.end_s - span[1] >= MIN_AGE_S
+        return is_seen and measure_change(result, known, span[0]) < PARAMETERS.support_nats
 
     def add_further_source(self, track: Track, span: Span, fit: Fit) -> bool:
         """Give such a source a track, because its rise has alarmed. Return whether there is one."""
-        if found := self._find_further_source(track, span, fit):
-            self._add_track(*found, fit)
-        return found is not None
+        found = self._search_source(track, fit)
+        if found is None or (source := self._find_further_source(*found, span)) is None:
+            return False
+        self._add_track(found[0], source, fit)
+        return True
 
-    def _find_further_source(
-        self, track: Track, span: Span, fit: Fit
-    ) -> tuple[SceneFit, Component] | None:
-        """It is not the source of `track` on its way: that one is still there, or unlike it."""
+    def _search_source(self, track: Track, fit: Fit) -> tuple[SceneFit, Component] | None:
+        """Return the scene and the source of `track`, if the scene holds it as present."""
         tracks, key = list_tracks(self._state), get_key(track)
         if key not in tracks or self._count_spare_fits() <= 0 or track.estimate.saturated:
             return None
-        result, first_s = self._search_scene(tracks, fit)[1], span[0] - SIMULTANEOUS_S
+        result = self._search_scene(tracks, fit)[1]
         known = next((c for c in result.scene if c.key == key and c.is_active_source), None)
-        if known is None or known.changed_s >= first_s or not overloads.fits_high_counters(result):
+        if known is None or not overloads.fits_high_counters(result):
+            return None
+        return result, known
+
+    def _find_further_source(
+        self, result: SceneFit, known: Component, span: Span
+    ) -> Component | None:
+        """It is not `known` on its way: that one is still there, or unlike it."""
+        if known.changed_s >= (first_s := span[0] - SIMULTANEOUS_S):
             return None
         is_present = measure_presence(result, known, span[1]) >= PARAMETERS.exclusion_nats
         for source in result.scene:
@@ -201,7 +221,7 @@ class Reconciler:
             is_unlike = source.log_levels[-1] - known.log_levels[-1] > math.log(MAX_STRENGTH_RATIO)
             is_near = math.dist(source.point, known.point) < NEIGHBOR_SPACINGS * self._spacing_m
             if (is_present or is_unlike) and is_near and not self._find_host(result, source, []):
-                return result, source
+                return source
         return None
 
     def has_left(self, track: Track) -> bool:
@@ -237,8 +257,8 @@ class Reconciler:
         changes = self._state.changes.items()
         return [(key, change.end) for key, change in changes if change.end != change.start]
 
-    def _review_sources(self, fit: Fit, changed_s: int) -> tuple[bool, bool]:
-        """Return whether the tracks have changed, and whether the scene is still unsettled.
+    def _review_sources(self, fit: Fit, changed_s: int) -> tuple[bool, list[int]]:
+        """Return whether the tracks have changed, and the onsets of what is still unexplained.
 
         The quarantines as `overloaded` of a young source are put to the test at ages that double.
         """
@@ -257,22 +277,22 @@ class Reconciler:
             or is_overloaded
             or any(_is_plateau(track) for track in self._state.tracks)
         ):
-            return False, False
+            return False, []
         earlier = stored.components
         search, result = self._search_scene(tracks, fit, has_core=has_core)
         is_trusted = misread_count == 0 and overloads.fits_high_counters(result)
         source_count = sum(component.is_active_source for component in result.scene)
         if has_core and not search.is_complete:
-            return False, True
+            return False, [fit.end_s]
         if has_core and not (is_trusted and source_count > 1):
             stored.components, stored.core_due_s = earlier, fit.end_s + age_s
-            return False, True
+            return False, [fit.end_s]
         if has_core:
             for slot in core:
                 self._quarantines.withdraw(slot)
             history.update_bins()
         if not search.is_complete:
-            return False, True
+            return False, [fit.end_s]
         keys = {component.key for component in result.scene}
         lost = [track for key, track in tracks.items() if key not in keys]
         kept = {key: track for key, track in tracks.items() if key in keys}
@@ -286,7 +306,7 @@ class Reconciler:
             changes += [self._update_track(result, key, track, fit) for key, track in kept.items()]
             self._list_suspects(result)
             self._mark_refuted_tracks(result)
-        return any(changes), search.peak_sigmas > URGENT_SIGMAS
+        return any(changes), search.rises_s
 
     def _search_scene(
         self, tracks: dict[int, Track], fit: Fit, *, has_core: bool = False
@@ -299,9 +319,9 @@ class Reconciler:
             tables.geometry, tables.priors, self._history, fit, scene, has_core=has_core
         )
         max_fit_count = min(self._count_spare_fits() - RESERVED_FIT_COUNT, MAX_FIT_COUNT)
-        fixed_keys = self._list_fixed_keys(tracks)
+        fixed_keys = self._list_fixed_keys(tracks, scene, window)
         search = Search(window, tables.proposer, stored.rejections, fixed_keys, max_fit_count)
-        is_seeded = has_core or any(component.due_s == 0 for component in scene)
+        is_seeded = has_core or any(c.due_s == 0 and c.kind is Kind.SOURCE for c in scene)
         result = search.improve_scene(scene, ITERATION_COUNT if is_seeded else 1)
         if result.nats == ABSENT:
             result.scene, search.is_complete = [], False
@@ -311,14 +331,18 @@ class Reconciler:
         stored.busy_s = max(stored.busy_s, fit.end_s) + window.work.fit_count / FITS_PER_S
         return search, result
 
-    def _list_fixed_keys(self, tracks: dict[int, Track]) -> set[int]:
+    def _list_fixed_keys(
+        self, tracks: dict[int, Track], scene: list[Component], window: Window
+    ) -> set[int]:
         """Return the keys of the tracks that rest on evidence which the window lacks."""
         first_s = max(self._state.time_s - RETENTION_S, self._state.raw_first_s)
+        undated = {c.key for c in scene if c.changes[0][0] not in window.axis.edge_set_s}
         mergeable = [track for track, _ in self._registry.list_mergeable()]
         return {
             key
             for key, track in tracks.items()
             if track not in mergeable
+            or key in undated
             or track.first_s < first_s
             or self._tracker.has_moved_since(track, first_s)
             or self._is_accepted(track)

@@ -52,6 +52,9 @@ AGE_MARGIN_NATS, MIN_MARGIN_NATS, RIVAL_MARGIN_NATS = 30.0, 2.0, 20.0
 """[tuned] A component is revised again after its age, times its margin over the first. That margin
 counts as at least the second for a source, and the third for anything else."""
 
+SETTLED_AGE_RATIO = 2.0
+"""[tuned] An even component that no rival comes near is revised after this multiple of its age."""
+
 IDENTITY_SPACINGS = 1.0
 """[tuned] A rebuilt source inherits a key from within this distance, or farther in a split."""
 
@@ -62,6 +65,9 @@ SUSPECT_SIGMAS = 4.6
 """[tuned] A suspect needs this z, for the search over time or the skew of an uneven source's
 scatter, unless it arrived with an even source. No other birth with less can pay for its prior."""
 
+URGENT_SIGMAS = 4.5
+"""[tuned] An unexplained rise with this z is reviewed as often as a source of its age."""
+
 RETRY_S, RETRY_SHARE, MAX_RETRY_NATS = 32, 0.2, 20.0
 """[tuned] A rejected peak waits this long, and unless it is a suspect this share of its age, or
 until its z^2 grows by the nats that it lacked."""
@@ -71,7 +77,7 @@ class Search:
     """One review of `window`. Sources with `fixed_keys` cannot be removed.
 
     No revision starts after `max_fit_count` fits.
-    Afterwards, `peak_sigmas` is the z of the highest rise that the scene leaves unexplained, and
+    Afterwards, `rises_s` are the onsets of the rises with URGENT_SIGMAS that are unexplained, and
     `is_complete` is whether the births came to an end, so that the scene describes the counts.
     """
 
@@ -87,13 +93,14 @@ class Search:
         self._window, self._proposer, self._fixed_keys = window, proposer, fixed_keys
         self._time_s, self._spacing_m = window.axis.end_s, window.detectors.spacing_m
         self.rejections = [item for item in rejections if item.until_s > self._time_s]
-        self.peak_sigmas, self.is_complete = 0.0, False
+        self.rises_s: list[int] = []
+        self.is_complete = False
 
     def improve_scene(self, scene: list[Component], iteration_count: int) -> SceneFit:
         """Return the best fit, after `iteration_count` steps from `scene` and the due moves."""
         fit = fit_scene(self._window, scene, iteration_count)
         for _ in range(MAX_BIRTH_COUNT):
-            self.peak_sigmas = 0.0
+            self.rises_s = []
             grown = self._explain_peak(fit)
             if grown is None:
                 self.is_complete = True
@@ -129,7 +136,8 @@ class Search:
     def _explain_peak(self, fit: SceneFit) -> SceneFit | None:
         """Return `fit` after the birth at the highest peak that has one which gains."""
         for peak in itertools.islice(self._proposer.list_peaks(fit, None), PEAK_COUNT):
-            self.peak_sigmas = max(self.peak_sigmas, peak.sigmas)
+            if peak.sigmas > URGENT_SIGMAS:
+                self.rises_s.append(self._window.axis.edges_s.item(peak.bin_index))
             if self._is_rejected(peak):
                 continue
             if abs(peak.sigmas) < SUSPECT_SIGMAS and not self._is_onset(fit, peak):
@@ -234,7 +242,9 @@ class Search:
         lead = margin + HYSTERESIS_NATS * bool(component.key)
         lead = max(lead, MIN_MARGIN_NATS if component.is_active_source else RIVAL_MARGIN_NATS)
         lead = min(lead, UNEVEN_MARGIN_NATS if component.is_uneven else AGE_MARGIN_NATS)
-        delay_s = (self._time_s - component.changed_s) * lead / AGE_MARGIN_NATS
+        is_settled = margin >= MARGIN_LIMIT_NATS and not component.is_uneven
+        age_ratio = SETTLED_AGE_RATIO if is_settled else lead / AGE_MARGIN_NATS
+        delay_s = (self._time_s - component.changed_s) * age_ratio
         due_s = self._time_s + max(math.ceil(delay_s), 1)
         revised = replace(component, due_s=due_s, margin_nats=min(margin, AGE_MARGIN_NATS))
         whole.scene = [revised if c is component else c for c in whole.scene]
