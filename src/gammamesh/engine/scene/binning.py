@@ -131,9 +131,12 @@ def _sum_bins(
         if inner_s and first_s // PAGE_S in history.store.pages:
             split_s = np.array([first_s, *sorted(inner_s), last_s])
             counts = history.read_counts(first_s, last_s)
-            if np.count_nonzero(counts >= 0) >= sums[1].sum():
-                sums = sum_rows(drop_shadows(counts, state.dispersion), split_s - first_s)
-                own_s = split_s[1:].tolist()
+            if (lacking_s := (counts >= 0).sum(axis=0) - sums[1, 0]).sum() >= 0:
+                if lacking_s.any():  # the history has dropped vehicles' shadows at those slots
+                    flanked = history.read_counts(first_s - PAGE_S, min(last_s + PAGE_S, end_s))
+                    kept = drop_shadows(flanked, state.dispersion)[PAGE_S:][: len(counts)]
+                    counts = np.where(lacking_s > 0, kept, counts)
+                sums, own_s = sum_rows(counts, split_s - first_s), split_s[1:].tolist()
         is_joined = not (was_pinned or inner_s or first_s in pinned_s)
         is_joined = is_joined and abs(shares[index] - shares[index - 1]) < GAP_SHARE
         if is_joined and end_s - edges_s[-2] < AGE_RATIO * (end_s - last_s):

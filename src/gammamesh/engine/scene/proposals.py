@@ -9,15 +9,22 @@ import numpy as np
 from msgspec.structs import replace
 from scipy.spatial.distance import cdist
 
-from gammamesh.engine.arrays import Floats, Point, Singles
+from gammamesh.engine.arrays import Flags, Floats, Indexes, Point, Singles
 from gammamesh.engine.geometry import Geometry, build_grid
 from gammamesh.engine.scene.components import Component, build_source
 from gammamesh.engine.scene.detectors import MAX_OUTSIDE_NATS
 from gammamesh.engine.scene.fit import SceneFit
 from gammamesh.engine.scene.mixtures import list_mixtures
 from gammamesh.engine.scene.priors import ABSENT, Kind
-from gammamesh.engine.scene.signatures import PATCH_SDS, RADII_SPACINGS, SOURCE_TERM_COUNT
+from gammamesh.engine.scene.signatures import (
+    DIPOLE_INDEXES,
+    PATCH_SDS,
+    RADII_SPACINGS,
+    SOURCE_TERM_COUNT,
+)
 from gammamesh.engine.scene.time_axis import MIN_RAMP_S
+from gammamesh.engine.scene.timing_priors import NEAR_S
+from gammamesh.engine.scene.window import Window
 
 PEAK_SPACINGS, NEIGHBOR_SPACINGS = 1.15, 2.3
 """[tuned] The distance from a peak within which its cause is sought, and within which components
@@ -33,6 +40,9 @@ MAX_ONSET_COUNT, MIN_KEPT_SHARE = 4, 0.05
 """[tuned] At this many of those seconds, z allows for what the fit has taken of a rise, if that
 leaves this share of its information."""
 
+MIN_MASKED_SIGMAS = 2.0
+"""[tuned] At other times, it does so for a rise that the fit has left this z of."""
+
 DISTANT_SPACINGS, BEARING_COUNT = np.array([2.0, 4.0, 8.0, 16.0]), 24
 """[tuned] Sources are also tried this far beyond the detectors, in this many directions."""
 
@@ -44,6 +54,9 @@ GATE_FACTOR, GATE_NATS = 1.2, 3.0
 
 MIXTURE_SPACINGS, MIN_MIXTURE_NATS = 3.5, 8.0
 """[tuned] The sources that replace components lie this close to one, and each gains this much."""
+
+HALF_SPACINGS = 0.8
+"""[tuned] How far from a source the fit of its halves starts."""
 
 LOG_RADII = np.log([0.55, 1.0, 2.0])
 GROUP_SIZES = np.array([2, 3, 4, 5, 6, 7, 9, 12])
@@ -113,25 +126,49 @@ class Proposer:
         """Yield the peaks of the residuals, from the highest on: all, or those near `center`."""
         (points_m, templates, squares), spacing_m = self._screen, self._geometry.spacing_m
         if center is not None:
-            is_near = np.hypot(*(points_m - center).T) < NEIGHBOR_SPACINGS * spacing_m
+            is_near = self._find_near_points(center)
             points_m, templates, squares = points_m[is_near], templates[is_near], squares[is_near]
         precisions = fit.precisions[1:].T.clip(1e-12).astype(np.float32)
         sds = np.sqrt(squares @ precisions + 1e-30)
         sigmas = templates @ fit.scores[1:].T.astype(np.float32) / sds
-        magnitudes, edges_s = np.abs(sigmas), fit.window.axis.edges_s[1:-1].tolist()
-        onsets_s = sorted({c.changed_s for c in fit.scene if c.is_active_source and center is None})
-        for column in (edges_s.index(s) for s in onsets_s[-MAX_ONSET_COUNT:] if s in edges_s):
-            rows = np.flatnonzero(sigmas[:, column] > MASKED_PEAK_SIGMAS * MIN_KEPT_SHARE**0.5)
+        magnitudes = np.abs(sigmas)
+        for rows, column, relief in self._list_masked_steps(fit, sigmas) if center is None else ():
             scores, marginal = fit.project_templates(templates[rows], column + 1)
             masked = scores / np.sqrt(np.maximum(marginal, MIN_KEPT_SHARE * sds[rows, column] ** 2))
-            sigmas[rows, column] = masked
-            magnitudes[rows, column] = masked + PEAK_SIGMAS - MASKED_PEAK_SIGMAS
+            sigmas[rows, column], magnitudes[rows, column] = masked, masked + relief
         while magnitudes.size and magnitudes.flat[peak := int(magnitudes.argmax())] > PEAK_SIGMAS:
             cell, index = divmod(peak, sigmas.shape[1])
             point = points_m.item(cell, 0), points_m.item(cell, 1)
             yield Peak(point, index + 1, sigmas.item(cell, index))
             is_near = np.hypot(*(points_m - point).T) < 1.5 * PEAK_SPACINGS * spacing_m
             magnitudes[is_near] *= sigmas[is_near] * sigmas[cell, index] < 0
+
+    def _list_masked_steps(
+        self, fit: SceneFit, sigmas: Singles
+    ) -> list[tuple[Indexes, int, float]]:
+        """Return the rows and a column of the rises `sigmas` that sources may have taken a part of.
+
+        With each comes the z by which their threshold is lower. They are those in the second of a
+        source's change, and the highest one beside a source within NEAR_S of its change.
+        """
+        edges_s, steps = fit.window.axis.edges_s[1:-1], []
+        sources = sorted((c for c in fit.scene if c.kind is Kind.SOURCE), key=lambda c: c.changed_s)
+        onsets_s = sorted({c.changed_s for c in sources if c.is_active_source})[-MAX_ONSET_COUNT:]
+        for column in (index for index, s in enumerate(edges_s.tolist()) if s in onsets_s):
+            rows = np.flatnonzero(sigmas[:, column] > MASKED_PEAK_SIGMAS * MIN_KEPT_SHARE**0.5)
+            steps.append((rows, column, PEAK_SIGMAS - MASKED_PEAK_SIGMAS))
+        for source in sources[-MAX_ONSET_COUNT:]:
+            rows = np.flatnonzero(self._find_near_points(source.point))
+            is_near = (np.abs(edges_s - source.changed_s) <= NEAR_S) & (edges_s != source.changed_s)
+            highest = sigmas[rows].max(axis=0, initial=0) * is_near
+            if highest.max(initial=0) > MIN_MASKED_SIGMAS:
+                steps.insert(0, (rows, int(highest.argmax()), 0.0))
+        return steps
+
+    def _find_near_points(self, center: Point) -> Flags:
+        x_m, y_m = (self._screen[0] - center).T
+        is_near: Flags = x_m**2 + y_m**2 < (NEIGHBOR_SPACINGS * self._geometry.spacing_m) ** 2
+        return is_near
 
     def list_proposals(
         self, fit: SceneFit, peak: Peak, excluded_kind: Kind | None = None
@@ -282,6 +319,25 @@ class Proposer:
             geometry.groups == geometry.groups[nearest],
         ]
         return np.asarray(detectors.levels_cps * np.array(is_member))
+
+
+def bisect_source(window: Window, source: Component) -> list[Component]:
+    """Return two even halves of `source`, on the axis of its second harmonic.
+
+    That is what one source has taken of a pair. A grid is too coarse to prefer them to more parts.
+    """
+    angle = math.atan2(*(source.shape.item(index + 1) for index in DIPOLE_INDEXES[::-1])) / 2
+    offset_m = (
+        HALF_SPACINGS * window.detectors.spacing_m * np.array([math.cos(angle), math.sin(angle)])
+    )
+    half_cps, scatter_sd = (
+        math.exp(source.log_levels[-1]) / 2,
+        window.priors[Kind.SOURCE].scatter_sd,
+    )
+    return [
+        replace(build_source(point, half_cps, 0, scatter_sd), changes=source.changes)
+        for point in (source.point + offset_m, source.point - offset_m)
+    ]
 
 
 def propose_changes(fit: SceneFit, component: Component, index: int) -> list[Proposal]:

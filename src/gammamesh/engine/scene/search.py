@@ -24,6 +24,7 @@ from gammamesh.engine.scene.proposals import (
     SCREEN_SPACINGS,
     Peak,
     Proposer,
+    bisect_source,
 )
 from gammamesh.engine.scene.state import Rejection
 from gammamesh.engine.scene.time_axis import MIN_RAMP_S
@@ -323,6 +324,10 @@ class Search:
         for sources in list(itertools.islice(mixtures, max(max_count, 0)))[-MAX_SPLIT_COUNT:]:
             if component.is_uneven or not self._match_components(replaced, sources):
                 yield fit_scene(fit.window, others + sources, 2 * ITERATION_COUNT, fit.nats)
+        if component.is_uneven and max_count > len(replaced):
+            scene = [c for c in fit.scene if c is not component]
+            scene += bisect_source(fit.window, component)
+            yield fit_scene(fit.window, scene, 2 * ITERATION_COUNT, fit.nats)
 
     def _list_coincident(self, fit: SceneFit, component: Component) -> list[Component]:
         """Return `component` and the nearest rises at its time, if sources could replace it."""

@@ -121,15 +121,20 @@ def restore_keys(
 ) -> list[Component]:
     """Return `scene` with each key on the source at its track, if a fit has moved it to another."""
     scene = list(scene)
-    for index, source in enumerate(scene):
-        if not (source.key and source.is_active_source) or source.anchor:
+    for index in range(len(scene)):
+        if not ((source := scene[index]).key and source.is_active_source) or source.anchor:
             continue
         point = tracks[source.key].estimate.point
-        free = [c for c in scene if c.is_active_source and c.has_arrived and not c.key]
+        free = [
+            c
+            for c in scene
+            if c.is_active_source and c.has_arrived and not c.anchor
+            if not c.key or math.dist(c.point, tracks[c.key].estimate.point) > spacing_m
+        ]
         own = min(free, key=lambda c: math.dist(c.point, point), default=source)
         is_moved = math.dist(source.point, point) > spacing_m
         if is_moved and math.dist(own.point, point) < SAME_SOURCE_REACH * spacing_m:
-            scene[index] = replace(source, key=0, due_s=0)
+            scene[index] = replace(source, key=own.key, due_s=0)
             scene[scene.index(own)] = replace(own, key=source.key)
     return scene
 
