@@ -121,11 +121,10 @@ class MoverTracker:
         offsets_m = REST_SPACINGS * self._geometry.spacing_m * np.vstack([np.eye(2), -np.eye(2)])
         responses = self._geometry.compute_responses(track.estimate.point + offsets_m)
         slopes = np.vstack([responses[:2] - responses[2:], track.signal])
-        matrices = np.einsum("bn,in,jn->bij", informations, slopes, slopes)
+        matrices = informations[:, None] * slopes @ slopes.T
+        matrices += np.eye(len(slopes)) * (1e-9 * matrices + 1e-30)  # a bin may lack readings
         totals = scores @ slopes.T
-        squares = np.einsum(
-            "bi,bij,bj->b", totals, np.linalg.pinv(matrices, hermitian=True), totals
-        )
+        squares = np.vecdot(totals, np.linalg.solve(matrices, totals[..., None])[..., 0])
         return float(squares.max(initial=0))
 
     def move(

@@ -13,11 +13,12 @@ from gammamesh.engine.arrays import Floats, Point, Span
 from gammamesh.engine.hypotheses import IMPOSSIBLE
 from gammamesh.engine.parameters import PARAMETERS
 from gammamesh.engine.scene.detectors import Detectors
-from gammamesh.engine.scene.kernels import score_timings, sum_information
+from gammamesh.engine.scene.kernels import score_timings, sum_information, sum_scatter
 from gammamesh.engine.scene.linearization import Linearization, build_linearization
 from gammamesh.engine.scene.priors import ABSENT, Kind, evaluate_scale_prior
 from gammamesh.engine.scene.signatures import (
-    HARMONICS,
+    BEAM_ORDERS,
+    DIPOLE_INDEXES,
     RADII_SPACINGS,
     SOURCE_TERM_COUNT,
     Signature,
@@ -63,7 +64,8 @@ class Anchor(NamedTuple):
 class Posterior(NamedTuple):
     """What a fit of `scene` says of one component.
 
-    `step` is the Gauss-Newton step of its parameters, and `whitener.T @ whitener` their covariance.
+    `step` is the Gauss-Newton step of its parameters, and `whitener.T @ whitener` their covariance,
+    whose diagonal is `variances`.
     `information` and `scores` are those of further steps, after that step. `precisions` [slots] is
     the information of further steps with the component's own profile.
     """
@@ -75,6 +77,7 @@ class Posterior(NamedTuple):
     scores: Floats
     step: Floats
     whitener: Floats
+    variances: Floats
     precisions: Floats
 
 
@@ -154,11 +157,12 @@ class Component(Struct, frozen=True, eq=False, kw_only=True, omit_defaults=True)
             return self
         start_s, end_s = self.changes[0]
         max_rise = DRY_RISE + PARAMETERS.max_rise_per_s * (end_s - start_s)
+        lows, highs = PATCH_LIMITS[:, : len(self.shape)]
         max_level = MAX_DEPTH if self.kind is Kind.SHADOW else max_rise
         return replace(
             self,
-            shape=self.shape.clip(*PATCH_LIMITS[:, : len(self.shape)]),
-            log_levels=self.log_levels.clip(None, math.log(max_level)),
+            shape=np.minimum(np.maximum(self.shape, lows), highs),
+            log_levels=np.minimum(self.log_levels, math.log(max_level)),
         )
 
     def predict_excess(self, detectors: Detectors, axis: TimeAxis) -> Floats:
@@ -169,7 +173,6 @@ class Component(Struct, frozen=True, eq=False, kw_only=True, omit_defaults=True)
 
     def linearize(self, window: Window) -> Linearization:
         detectors, prior = window.detectors, window.priors[self.kind]
-        present = [prior.evaluate_level(x) for x in self.log_levels.tolist() if x > ABSENT]
         # The position's prior is flat. This precision only bounds its Laplace integral.
         flat_precision = (2 * self._get_max_move_m(detectors)) ** -2
         part = Linearization(
@@ -178,7 +181,7 @@ class Component(Struct, frozen=True, eq=False, kw_only=True, omit_defaults=True)
                 self.shape,
                 np.exp(self.log_levels),
                 window.axis.get_profiles(self.changes),
-                np.array(present),
+                prior.evaluate_levels(self.log_levels[self.log_levels > ABSENT]),
                 flat_precision,
                 self.scatter_sd,
             )
@@ -282,28 +285,28 @@ class Component(Struct, frozen=True, eq=False, kw_only=True, omit_defaults=True)
 
         Those follow MacKay (Bayesian interpolation, Neural Computation 4, 1992).
         """
-        window, linearization, step = posterior.window, posterior.linearization, posterior.step
+        window, part = posterior.window, posterior.linearization
         count = 0 if self.members else len(self.shape)
         shape, log_levels = self.shape.copy(), self.log_levels.copy()
-        values, max_move_m = step.tolist(), self._get_max_move_m(window.detectors)
+        values, max_move_m = posterior.step.tolist(), self._get_max_move_m(window.detectors)
         move = math.hypot(*values[:2]) / max_move_m if count else 0.0
-        step = step * (damping / max(1, move, *map(abs, values[min(count, 2) :])))
+        step = posterior.step * (damping / max(1, move, *map(abs, values[min(count, 2) :])))
         shape[:count] += step[:count]
         log_levels[log_levels > ABSENT] += step[count:]
 
-        squares = (self.scatter_sd * linearization.rates_cps) ** 2
-        observed = float(squares @ (linearization.profiles[0] @ posterior.scores) ** 2)
-        expected = max(float(squares @ posterior.precisions), 0)
-        prior_squares = SCATTER_WEIGHT * window.priors[self.kind].scatter_sd ** 2
-        variance = (self.scatter_sd**2 * observed + prior_squares) / (expected + SCATTER_WEIGHT)
+        observed, expected = sum_scatter(
+            part.rates_cps, part.profiles[0], posterior.scores, posterior.precisions
+        )
+        squares = self.scatter_sd**4 * observed
+        squares += SCATTER_WEIGHT * window.priors[self.kind].scatter_sd ** 2
+        variance = squares / (max(self.scatter_sd**2 * expected, 0) + SCATTER_WEIGHT)
         beam_sd = self.beam_sd
         if self.kind is Kind.SOURCE:
-            beams = slice(count - 2 * len(HARMONICS), count)
-            terms, whitener = shape[beams].reshape(2, -1) * HARMONICS, posterior.whitener[:, beams]
-            energy = float(np.vdot(terms, terms))
-            shrinkage = float((whitener**2 @ linearization.precisions[beams]).sum())
-            dimension = max(terms.size - shrinkage, 0)
-            beam_sd = math.sqrt((energy + BEAM_WEIGHT * BEAM_SD**2) / (dimension + BEAM_WEIGHT))
+            beams = slice(DIPOLE_INDEXES[0], count)
+            terms = shape[beams] * BEAM_ORDERS
+            shrinkage = float(posterior.variances[beams] @ part.precisions[beams])
+            squares = float(terms @ terms) + BEAM_WEIGHT * BEAM_SD**2
+            beam_sd = math.sqrt(squares / (max(len(terms) - shrinkage, 0) + BEAM_WEIGHT))
         return replace(
             self,
             shape=shape,

@@ -97,7 +97,7 @@ def integrate_source(fit: SceneFit, source: Component) -> JointEstimate:
     scores, precisions = others.project_templates(templates, index, slots)
     log_levels = source.log_levels[-1] + _LOG_RATIOS
     levels, prior = np.exp(log_levels), window.priors[Kind.SOURCE]
-    priors = [prior.evaluate_level(log_level)[0] for log_level in log_levels.tolist()]
+    priors = prior.evaluate_levels(log_levels)[:, 0]
     nats = np.column_stack([levels, -(levels**2) / 2, priors]) @ (scores, precisions, _ONES)
     nats -= nats.max()
     weights = np.exp(np.maximum(nats, -NEGLIGIBLE_NATS, out=nats), out=nats)

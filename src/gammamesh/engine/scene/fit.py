@@ -95,13 +95,12 @@ class SceneFit:
         self.posteriors: list[Posterior] = []
         if parts:  # their covariance needs only the trailing block of the factor
             whitener = lapack.dtrtri(factor[field_count:, field_count:], lower=True)[0]
-            step, first = step[field_count:], 0
+            step, variances, first = step[field_count:], np.vecdot(whitener.T, whitener.T), 0
             for part, row in zip(parts, first_rows, strict=False):
                 own = slice(first, first := first + len(part.rows))
                 shared = window, self._fitted, part, self._information, scores
-                self.posteriors.append(
-                    Posterior(*shared, step[own], whitener[:, own], slot_precisions[row])
-                )
+                errors = whitener[:, own], variances[own]
+                self.posteriors.append(Posterior(*shared, step[own], *errors, slot_precisions[row]))
 
     @cached_property
     def _timings(self) -> list[tuple[float, Component]]:

@@ -224,6 +224,19 @@ def sum_information(information: Floats, scales: Floats) -> Floats:
 
 
 @compile_kernel
+def sum_scatter(
+    rates_cps: Floats, profile: Floats, scores: Floats, precisions: Floats
+) -> tuple[float, float]:
+    """Return the sums over the slots of (rate a's)^2 and of rate^2 a'Ia, given `precisions`."""
+    totals, observed, expected = np.empty(len(rates_cps)), 0.0, 0.0
+    _sum_bins(profile, scores, totals)
+    for slot in range(len(rates_cps)):
+        observed += (rates_cps[slot] * totals[slot]) ** 2
+        expected += rates_cps[slot] ** 2 * precisions[slot]
+    return observed, expected
+
+
+@compile_kernel
 def score_timings(
     gram: Floats,
     scores: Floats,

@@ -44,7 +44,7 @@ def build_linearization(
     """Return the fields of a `Linearization`, with the priors of the shape's terms and the levels.
 
     The first three arguments are a `Signature`. `indicators` are the steps of each of `levels`.
-    `level_priors` has a row of `Prior.evaluate_level` for each level that is not 0. A single such
+    `level_priors` has a row of `Prior.evaluate_levels` for each level that is not 0. A single such
     level has the component's own profile.
     """
     level_count, count = len(level_priors), len(slopes) + len(level_priors)

@@ -303,7 +303,7 @@ class Path(Struct, eq=False, kw_only=True):
             log_normalizer = float(np.log(2 / self.accelerations_m**2).sum())
             log_normalizer -= 2 * math.log(KNOT_S * SPEED_SD_M_S) * (len(self.points_m) > 1)
             prior = prior._replace(levels=((1, self.anchor.strength_cps, ANCHOR_LOG_SD),))
-        log_density, slope, strength = prior.evaluate_level(math.log(self.strength_cps))
+        log_density, slope, strength = prior.evaluate_levels(np.log([self.strength_cps]))[0]
         correlation, log_determinant = _invert_correlation(self.beams.shape[1])
         sds = np.repeat([self.spreads.beam, self.spreads.lobe], 2)
         beam_gradients = self.beams @ correlation / sds[:, None] ** 2

@@ -4,6 +4,9 @@ import math
 from enum import StrEnum
 from typing import NamedTuple
 
+import numpy as np
+
+from gammamesh.engine.arrays import Floats, compile_kernel
 from gammamesh.engine.parameters import PARAMETERS
 from gammamesh.engine.thresholds import Thresholds
 
@@ -54,20 +57,30 @@ class Prior(NamedTuple):
     wet_nats: float = 0.0
     relief_nats: tuple[float, float] = (0.0, 0.0)
 
-    def evaluate_level(self, log_level: float) -> tuple[float, float, float]:
-        """Return log(sqrt(2 pi) p(`log_level`)), its gradient, and a positive precision.
+    def evaluate_levels(self, log_levels: Floats) -> Floats:
+        """Return log(sqrt(2 pi) p), its gradient and a positive precision [3] at each log level.
 
         p = sum(weight N(log(median), sd^2)). The precision is the mean of 1 / sd^2 under the
         mixture's responsibilities, as in an EM step.
         """
+        return _evaluate_mixture(np.array(self.levels, float), log_levels)
+
+
+@compile_kernel
+def _evaluate_mixture(mixture: Floats, log_levels: Floats) -> Floats:
+    results = np.empty((len(log_levels), 3))
+    for row, log_level in enumerate(log_levels):
         density = gradient = precision = 1e-300
-        for weight, median, sd in self.levels:
+        for index in range(len(mixture)):
+            weight, median, sd = mixture[index]
             error = (log_level - math.log(median)) / sd
             term = weight / sd * math.exp(-0.5 * min(error * error, 1000))
             density += term
             gradient -= term * error / sd
             precision += term / sd**2
-        return math.log(density), gradient / density, precision / density
+        results[row, 0] = math.log(density)
+        results[row, 1], results[row, 2] = gradient / density, precision / density
+    return results
 
 
 Priors = dict[Kind, Prior]

@@ -204,14 +204,9 @@ class Proposer:
         is_distant = np.arange(len(templates)) % len(cells_m) >= len(_OFFSETS)
         gains, levels = scores.clip(0) ** 2 / precisions / 2, (scores / precisions).clip(1e-3)
         prior, gains = window.priors[kind], gains - MAX_OUTSIDE_NATS * is_distant
-        best = max(
-            gains.argsort()[-CANDIDATE_COUNT:].tolist(),
-            key=lambda row: (
-                levels[row] * (scores[row] - levels[row] * precisions[row] / 2)
-                + prior.evaluate_level(math.log(levels[row]))[0]
-                - MAX_OUTSIDE_NATS * is_distant[row]
-            ),
-        )
+        rows = gains.argsort()[-CANDIDATE_COUNT:]
+        nats = levels * (scores - levels * precisions / 2) - MAX_OUTSIDE_NATS * is_distant
+        best = rows.item((nats[rows] + prior.evaluate_levels(np.log(levels[rows]))[:, 0]).argmax())
         variant, cell = divmod(best, len(cells_m))
         terms = [0.0] * SOURCE_TERM_COUNT * (kind is Kind.SOURCE)
         terms += [LOG_RADII[variant], *0 * PATCH_SDS[kind][1:]] if kind in RADII_SPACINGS else []

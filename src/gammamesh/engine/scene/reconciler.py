@@ -74,7 +74,7 @@ MIN_INTERVAL_S, MAX_INTERVAL_S, INTERVAL_SHARE = 2, 32, 1 / 4
 URGENT_INTERVAL_S = 4
 """[tuned] Between the reviews of a young unexplained rise, and of a search that is incomplete."""
 
-FITS_PER_S, BURST_FIT_COUNT = 4, 2000
+FITS_PER_S, BURST_FIT_COUNT = 4, 1000
 """[spec] The reviews make this many fits on average, and get at most this far ahead of that."""
 
 RESERVED_FIT_COUNT = 200

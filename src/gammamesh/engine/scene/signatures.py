@@ -12,6 +12,9 @@ from gammamesh.engine.scene.priors import Kind
 HARMONICS = np.arange(1, 7)
 """[tuned] Of the bearing, in the log of a source's flux. They describe uneven shielding."""
 
+BEAM_ORDERS = np.tile(HARMONICS, 2).astype(float)
+"""The harmonic of each cosine and sine term."""
+
 RADIAL_SDS = 0.4, 0.15
 """[physics] Of the linear and quadratic terms of the range, for attenuation and build-up."""
 
@@ -89,8 +92,8 @@ def _evaluate_source(
         rates_cps[slot] = positions[slot, 3] * (reference_m / range_m) ** 2 * math.exp(exponent)
     sds = np.empty(SOURCE_TERM_COUNT)
     sds[0], sds[1] = RADIAL_SDS
-    for index in range(2 * len(HARMONICS)):
-        sds[2 + index] = beam_sd / HARMONICS[index % len(HARMONICS)]
+    for index in range(len(BEAM_ORDERS)):
+        sds[2 + index] = beam_sd / BEAM_ORDERS[index]
     return rates_cps, slopes, sds
 
 
