@@ -26,6 +26,7 @@ Testing the drops below provisional levels early too: a short window then left e
 - The table predates `bug-stack-taken-for-removal.md`'s partial returns. After a removal of 10 cps, a source of 4 cps is now usually `undecided`.
 - A drop is accepted after 40 s. A source that arrives sooner cannot be told from a smaller removal, and has no level before it.
 - A source that is moved in one step alarms at once, but its estimate holds a part of the drop. After a move of 50 m, 9 of 18 estimates are off by 25 m or
-  a factor of 1.5 (before: 16), and after 110 m, 2 of 18 (before: 3). Strong ones can get further ids. A joint fit of the drop and the source was not tried.
+  a factor of 1.5 (before: 16), and after 110 m, 2 of 18 (before: 3). Strong ones can get further ids. Those figures predate
+  [the scene](scene-fit.md#masked-sources), which fits the drop and the source together, and refutes the move that the change test then saw.
 
-**Tests.** `test_a_faint_source_alarms_minutes_after_a_removal` in `tests/engine/test_calibration_removal.py`. Both open cases are expected failures there.
+**Tests.** `test_a_faint_source_alarms_minutes_after_a_removal` in `tests/engine/test_calibration_removal.py`. The source after 20 s is an expected failure there.

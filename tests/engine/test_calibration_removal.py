@@ -137,7 +137,6 @@ def test_only_the_next_source_alarms_after_a_slow_removal(removed_cps, duration_
     assert list_incidents(decisions) and find_first_alarm(decisions).time_s >= onset_s
 
 
-@EARLY_SOURCE
 def test_a_calibration_source_that_moves_by_a_spacing_gets_its_strength():
     for seed in range(4):
         site = SyntheticSite(1200, seed)

@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from gammamesh.engine.arrays import Floats, Indexes, Singles, compile_kernel
+from gammamesh.engine.arrays import Flags, Floats, Indexes, Singles, compile_kernel
 from gammamesh.engine.smoother import FIELD, RESPONSE, TRANSIENT_VARIANCE
 
 MAX_WIDTH_PER_AGE, STEADY_FIELD = 0.4, 0.03
@@ -10,6 +10,9 @@ MAX_WIDTH_PER_AGE, STEADY_FIELD = 0.4, 0.03
 
 OPEN_COST, GAP_COST, TRANSIENT_COST = 3.0, 6.0, 12.0
 """[tuned] Further factors on the cost of merging two bins of which only one is of that kind."""
+
+STEP_COST = 12.0
+"""[tuned] A further factor if a source steps in either bin. The scene tells sources apart by it."""
 
 
 @compile_kernel
@@ -30,12 +33,18 @@ def _compute_kind(
 
 @compile_kernel
 def _find_cheapest_merge(
-    edges_s: Indexes, rows: Indexes, fields: Floats, kinds: Floats, end_s: int, count: int
+    edges_s: Indexes,
+    rows: Indexes,
+    fields: Floats,
+    kinds: Floats,
+    has_step: Flags,
+    end_s: int,
+    count: int,
 ) -> tuple[int, float]:
     """Return the first of two adjacent `rows`, among the oldest `count`, and their merging cost.
 
     Below a cost of 1, a merge loses little: the result is narrow for its age, the field is steady
-    in it, and both bins are of the same `kinds`.
+    in it, and both bins are of the same `kinds`, and neither `has_step`.
     """
     best, lowest = -1, 1e30
     for index in range(count - 1):
@@ -45,6 +54,7 @@ def _find_cheapest_merge(
             change = max(change, abs(fields[newer, slot] - fields[older, slot]))
         cost = (edge_s - edges_s[older]) / (end_s - edge_s + 1) / MAX_WIDTH_PER_AGE
         cost *= (1 + change / STEADY_FIELD) * (1 + abs(kinds[newer] - kinds[older]))
+        cost *= 1 + STEP_COST * (has_step[older] or has_step[newer])
         if cost < lowest:
             best, lowest = index, cost
     return best, lowest
@@ -57,6 +67,7 @@ def merge_bins(
     limits: Singles,
     states: Floats,
     inputs: Floats,
+    has_step: Flags,
     end_s: int,
     target_cps: float,
     reserved_count: int,
@@ -65,7 +76,8 @@ def merge_bins(
     """Return `edges_s`, `sums` and `limits` after the merges. The last two are overwritten.
 
     The newest `reserved_count` bins stay. `states` are the smoother's at the end of each bin, and
-    the last one is at `end_s`. `inputs` are the smoother's for each bin.
+    the last one is at `end_s`. `inputs` are the smoother's for each bin. `has_step` marks the bins
+    in which a source has changed, and is overwritten too.
     """
     count, slot_count = len(limits), sums.shape[2]
     kinds = np.empty(max(count - reserved_count, 0))
@@ -78,7 +90,7 @@ def merge_bins(
     rows = np.arange(count + 1)  # a merged bin stays in the row of its oldest part
     while True:
         index, cost = _find_cheapest_merge(
-            edges_s, rows, fields, kinds, end_s, count - reserved_count
+            edges_s, rows, fields, kinds, has_step, end_s, count - reserved_count
         )
         if index < 0 or (cost >= 1 and count <= max_count):
             break
@@ -96,6 +108,7 @@ def merge_bins(
         for cell in range(limits.shape[1]):
             limits[older, cell] = max(limits[older, cell], limits[newer, cell])
         kinds[older] = max(kinds[older], kinds[newer])
+        has_step[older] |= has_step[newer]
         for later in range(index + 1, count):
             rows[later] = rows[later + 1]
         count -= 1

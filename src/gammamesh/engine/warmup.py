@@ -2,12 +2,13 @@
 
 import numpy as np
 
+from gammamesh.engine.course import Course
 from gammamesh.engine.monitor import RegionMonitor, calibrate_region
 from gammamesh.engine.pairs import _integrate_pairs
 from gammamesh.engine.passages import _add_passage
 from gammamesh.engine.pulse_search import _decode_pulses, _score_blocks
 from gammamesh.engine.scene.mixtures import _find_best_pair
-from gammamesh.engine.scene.path import MOVING_SPREADS, build_standing_path
+from gammamesh.engine.scene.path import MOVING_SPREADS, build_moving_path
 from gammamesh.engine.scene.path_fit import PathFit, PathScene
 from gammamesh.engine.scene.path_window import PathWindow
 from gammamesh.engine.scene.priors import Kind
@@ -43,7 +44,7 @@ def _compile_path_kernels(review: SecondReview) -> None:
     geometry, history, end_s = review.geometry, review.history, review.time_s + 1
     fit, edges_s = history.fit(end_s, is_fine=True), np.array([end_s - 4, end_s])
     window = PathWindow(geometry, history, fit, edges_s, (), MOVING_SPREADS.flicker)
-    path = build_standing_path((30.0, 30.0), 1.0, end_s - 4, geometry.slot_count)
+    course = Course((30.0, 30.0), 5.0, (1.0, 0.0), 1.0, end_s, end_s - 4)
+    path = build_moving_path(course, {}, end_s - 4, geometry.slot_count)
     PathFit(PathScene(window, review.tables.priors[Kind.SOURCE], [path]))
-    path.locate(edges_s)
     _add_passage(np.ones((4, 1, 1)), edges_s, 0, 1, np.ones((2, 1)), np.ones(1), np.ones((0, 0, 0)))

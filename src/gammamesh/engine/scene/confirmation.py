@@ -67,6 +67,8 @@ class Confirmation:
         margin_nats += HYSTERESIS_NATS * (len(source.changes) > 1)
         if source.due_s <= axis.end_s or source.margin_nats < margin_nats or age_s < MIN_AGE_S:
             return False
+        if source.changed_s not in axis.edge_set_s:  # the counts that could date it have expired
+            return False
         faint_cps = window.priors[Kind.SOURCE].levels[0][1]
         if math.exp(source.log_levels[-1]) < MIN_STRENGTH_SHARE * faint_cps:
             return False

@@ -43,6 +43,7 @@ ANCHOR_LOG_SD = 0.5
 VELOCITY_S = 8
 """[tuned] A path's velocity is its mean over this long."""
 
+SECOND_DIFFERENCE = 1.0, -2.0, 1.0
 MIN_EXPONENT, MAX_EXPONENT = -30.0, 10.0
 MIN_LOG_STRENGTH, MAX_LOG_STRENGTH = -12.0, 21.0
 
@@ -75,14 +76,14 @@ STANDING_SPREADS = Spreads(0.15, 0.0, 0.08, 0.03, 0.0)
 class PathPrior(NamedTuple):
     """The log density is `log_normalizer` - `cost`, plus log(2 pi) / 2 for each parameter.
 
-    `gradient` is that of the cost, and `precision` a positive definite approximation of its
-    Hessian.
+    `gradient` is that of the cost, and the diagonal `blocks` are a positive definite approximation
+    of its Hessian.
     """
 
     cost: float
     log_normalizer: float
     gradient: Floats
-    precision: Floats
+    blocks: list[Floats]
 
 
 @compile_kernel
@@ -267,7 +268,8 @@ class Path(Struct, eq=False, kw_only=True):
 
     def compute_presence(self, edges_s: Indexes) -> Floats:
         """Return the share [bins, 1] of each bin in which the source is present."""
-        shares: Floats = np.diff(edges_s.clip(self.first_s, self.end_s)) / np.diff(edges_s)
+        inner_s = np.minimum(np.maximum(edges_s, self.first_s), self.end_s)
+        shares: Floats = (inner_s[1:] - inner_s[:-1]) / (edges_s[1:] - edges_s[:-1])
         return shares[:, None]
 
     def compute_signature(self, detectors: Detectors, times_s: Floats) -> tuple[Floats, Floats]:
@@ -293,57 +295,78 @@ class Path(Struct, eq=False, kw_only=True):
 
     def compute_prior(self, detectors: Detectors, prior: Prior) -> PathPrior:
         """Return the prior of the parameters and the scatter, given that of a source's strength."""
-        if self.anchor is None:
-            motion = np.eye(1) / (2 * detectors.spacing_m) ** 2  # it only damps the steps
-            cost, gradients = 0.0, np.zeros((1, 2))
+        if (anchor := self.anchor) is None:
+            motion = np.full((1, 1), (2 * detectors.spacing_m) ** -2)  # it only damps the steps
+            cost, gradients = 0.0, np.zeros((2, 1))
             log_normalizer = detectors.evaluate_position(self.points_m[0].tolist())
         else:
-            cost, gradients, motion = self._compute_motion_prior(self.anchor)
-            # The factor 2 makes the Laplace integral of each second difference's density 1.
-            log_normalizer = float(np.log(2 / self.accelerations_m**2).sum())
-            log_normalizer -= 2 * math.log(KNOT_S * SPEED_SD_M_S) * (len(self.points_m) > 1)
-            prior = prior._replace(levels=((1, self.anchor.strength_cps, ANCHOR_LOG_SD),))
+            offset = np.array([(anchor.time_s - self.origin_s) / KNOT_S])
+            cost, log_normalizer, gradients, motion = _compute_motion_prior(
+                np.ascontiguousarray(self.points_m.T, float),
+                self.accelerations_m,
+                build_basis(offset, len(self.points_m))[0] / anchor.sd_m,
+                np.divide(anchor.point, anchor.sd_m),
+            )
+            prior = prior._replace(levels=((1, anchor.strength_cps, ANCHOR_LOG_SD),))
         log_density, slope, strength = prior.evaluate_levels(np.log([self.strength_cps]))[0]
         correlation, log_determinant = _invert_correlation(self.beams.shape[1])
-        sds = np.repeat([self.spreads.beam, self.spreads.lobe], 2)
-        beam_gradients = self.beams @ correlation / sds[:, None] ** 2
-        cost += (self.beams * beam_gradients).sum() / 2 + (self.scatter**2).sum() / 2
+        beam, lobe = self.spreads.beam, self.spreads.lobe
+        weights = np.array([[beam], [beam], [lobe], [lobe]]) ** -2
+        beam_gradients = self.beams @ correlation * weights
+        cost += (np.vdot(self.beams, beam_gradients) + np.vdot(self.scatter, self.scatter)) / 2
         cost += (self.radial / RADIAL_SD) ** 2 / 2 - log_density
-        log_normalizer += len(sds) * log_determinant / 2 - len(correlation) * np.log(sds).sum()
-        gradient = [
-            gradients.T.ravel(),
-            np.array([-slope, self.radial / RADIAL_SD**2]),
-            *beam_gradients,
-        ]
-        blocks = [motion, motion, np.diag([strength, RADIAL_SD**-2])]
-        blocks += [correlation / sd**2 for sd in sds]
+        log_normalizer += 2 * (log_determinant - len(correlation) * math.log(beam * lobe))
+        gradient = gradients.ravel(), (-slope, self.radial / RADIAL_SD**2), beam_gradients.ravel()
+        levels = np.array([[strength, 0], [0, RADIAL_SD**-2]])
         return PathPrior(
             float(cost),
-            float(log_normalizer - math.log(RADIAL_SD)),
+            log_normalizer - math.log(RADIAL_SD),
             np.concatenate(gradient),
-            join_blocks(blocks),
+            [motion, motion, levels, *correlation * weights[:, None]],
         )
 
-    def _compute_motion_prior(self, anchor: Course) -> tuple[float, Floats, Floats]:
-        """Return the cost of the knots, its gradient [knots, 2], and its precision for one axis.
 
-        A second difference a of scale s has Student's density with 2 degrees of freedom,
-        (1 + |a|^2 / (2 s^2))^-2, so a path is straight except for a few turns and stops.
-        """
-        identity = np.eye(len(self.points_m))
-        differences = np.diff(identity, 2, axis=0)
-        squares = ((differences @ self.points_m) ** 2).sum(axis=1) / (2 * self.accelerations_m**2)
-        bending = differences.T * (2 / self.accelerations_m**2 / (1 + squares)) @ differences
-        offset = np.array([(anchor.time_s - self.origin_s) / KNOT_S])
-        rows = np.vstack(
-            [
-                build_basis(offset, len(identity)) / anchor.sd_m,
-                (identity[-1] - identity[max(len(identity) - 2, 0)]) / (KNOT_S * SPEED_SD_M_S),
-            ]
-        )
-        errors = rows @ self.points_m - [np.divide(anchor.point, anchor.sd_m), (0, 0)]
-        cost = 2 * np.log1p(squares).sum() + (errors**2).sum() / 2
-        return float(cost), bending @ self.points_m + rows.T @ errors, bending + rows.T @ rows
+@compile_kernel
+def _compute_motion_prior(
+    points_m: Floats, accelerations_m: Floats, anchor_row: Floats, anchor: Floats
+) -> tuple[float, float, Floats, Floats]:
+    """Return the cost of `points_m` [2, knots], its normalizer, gradient, and precision per axis.
+
+    A second difference a of scale s has Student's density with 2 degrees of freedom,
+    (1 + |a|^2 / (2 s^2))^-2, so a path is straight except for a few turns and stops. The factor 2
+    makes its Laplace integral 1. `points_m` @ `anchor_row` is standard normal about `anchor`.
+    """
+    count, cost, log_normalizer = len(anchor_row), 0.0, 0.0
+    gradients, precision = np.zeros((2, count)), np.zeros((count, count))
+    for first in range(count - 2):
+        scale = 1 / accelerations_m[first] ** 2
+        x_m = points_m[0, first] - 2 * points_m[0, first + 1] + points_m[0, first + 2]
+        y_m = points_m[1, first] - 2 * points_m[1, first + 1] + points_m[1, first + 2]
+        ratio = 1 + scale * (x_m**2 + y_m**2) / 2
+        cost, log_normalizer = cost + 2 * math.log(ratio), log_normalizer + math.log(2 * scale)
+        for row in range(3):
+            weight = 2 * scale / ratio * SECOND_DIFFERENCE[row]
+            gradients[0, first + row] += weight * x_m
+            gradients[1, first + row] += weight * y_m
+            for column in range(3):
+                precision[first + row, first + column] += weight * SECOND_DIFFERENCE[column]
+    speed_row = np.zeros(count)
+    if count > 1:
+        speed_row[-1], speed_row[-2] = 1 / (KNOT_S * SPEED_SD_M_S), -1 / (KNOT_S * SPEED_SD_M_S)
+        log_normalizer -= 2 * math.log(KNOT_S * SPEED_SD_M_S)
+    for axis in range(2):
+        error, speed = -anchor[axis], 0.0
+        for knot in range(count):
+            error += anchor_row[knot] * points_m[axis, knot]
+            speed += speed_row[knot] * points_m[axis, knot]
+        cost += (error**2 + speed**2) / 2
+        for knot in range(count):
+            gradients[axis, knot] += anchor_row[knot] * error + speed_row[knot] * speed
+    for row in range(count):
+        for column in range(count):
+            precision[row, column] += anchor_row[row] * anchor_row[column]
+            precision[row, column] += speed_row[row] * speed_row[column]
+    return cost, log_normalizer, gradients, precision
 
 
 @functools.cache

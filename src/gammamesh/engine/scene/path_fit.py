@@ -116,7 +116,7 @@ class PathFit:
         hessian, cross, score = sum_bins(rows, basis, terms, self._whitened, self._residuals)
         self._cross = cross.reshape(len(terms), -1)
         hessian.ravel()[:: len(hessian) + 1] *= 1 + 1e-9
-        hessian += join_blocks([item.precision for item in scene.priors])
+        hessian += join_blocks([block for item in scene.priors for block in item.blocks])
         score -= np.concatenate([item.gradient for item in scene.priors])
         score -= self._cross @ self._own_scores.ravel()
         self._factor, status = lapack.dpotrf(hessian - self._cross @ self._cross.T, lower=True)
@@ -195,7 +195,9 @@ class PathFit:
             terms, variances = path.terms, covariance.diagonal()
             prior, is_beam = scene.priors[index], terms >= BEAMS
             energies = (prior.gradient[is_beam] * path.beams.ravel()).reshape(2, -1)
-            counts = (1 - (prior.precision * covariance).sum(axis=1)[is_beam]).reshape(2, -1)
+            counts = (1 - (join_blocks(prior.blocks) * covariance).sum(axis=1)[is_beam]).reshape(
+                2, -1
+            )
             flickers = (scene.window.flicker * scene.rates_cps[index] * scene.weights) ** 2
             flicker_count = (flickers**2).sum()
             moments = (
