@@ -19,8 +19,18 @@ def test_merged_bins_keep_their_sums_and_highest_limits(seed):
     limits = generator.choice([0, 2, 5, np.inf], (count, 9)).astype(np.float32)
     states = np.zeros((count + 1, smoother.ROW_COUNT, 6))
     inputs = np.zeros((count, smoother.INPUT_COUNT, 6))
+    has_step = generator.random(count) < 0.2
     merged_edges_s, merged_sums, merged_limits = merge_bins(
-        edges_s, sums.copy(), limits.copy(), states, inputs, edges_s[-1], 3.5, 4, max_count
+        edges_s,
+        sums.copy(),
+        limits.copy(),
+        states,
+        inputs,
+        has_step,
+        edges_s[-1],
+        3.5,
+        4,
+        max_count,
     )
     assert len(merged_limits) <= max_count
     assert merged_edges_s[0] == 0
@@ -30,6 +40,14 @@ def test_merged_bins_keep_their_sums_and_highest_limits(seed):
     np.testing.assert_array_equal(merged_limits, np.maximum.reduceat(limits, firsts))
 
 
+def test_a_bin_in_which_a_source_steps_keeps_its_edges():
+    edges_s, sums = 32 * np.arange(31), np.ones((2, 30, 1))
+    states, inputs = np.zeros((31, smoother.ROW_COUNT, 1)), np.zeros((30, smoother.INPUT_COUNT, 1))
+    limits, has_step = np.zeros((30, 1), np.float32), np.arange(30) == 5
+    merged_edges_s = merge_bins(edges_s, sums, limits, states, inputs, has_step, 960, 3.5, 4, 28)[0]
+    assert merged_edges_s[:3].tolist() == [0, 160, 192]
+
+
 def test_a_merged_bin_adds_the_rain_that_a_detector_missed():
     """The field is 0, then 0.2. The second detector, of 30 cps per unit, misses the rain."""
     sums = np.array([[[960.0, 960], [1152, 0]], [[32, 32], [32, 0]]])
@@ -37,7 +55,7 @@ def test_a_merged_bin_adds_the_rain_that_a_detector_missed():
     states[1, smoother.FIELD], states[:, smoother.RESPONSE] = 0.2, 30
     limits, inputs = np.zeros((2, 1), np.float32), np.zeros((2, smoother.INPUT_COUNT, 2))
     _, (totals, exposures_s), _ = merge_bins(
-        np.array([0, 32, 64]), sums, limits, states, inputs, 64, 3.5, 0, 1
+        np.array([0, 32, 64]), sums, limits, states, inputs, np.zeros(2, bool), 64, 3.5, 0, 1
     )
     np.testing.assert_allclose(totals / exposures_s, [[33, 33]])
 
