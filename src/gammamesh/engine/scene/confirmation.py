@@ -15,16 +15,13 @@ from gammamesh.engine.scene.estimates import estimate_source, measure_presence
 from gammamesh.engine.scene.fit import SceneFit
 from gammamesh.engine.scene.priors import Kind
 from gammamesh.engine.scene.proposals import NEIGHBOR_SPACINGS
-from gammamesh.engine.scene.search import HYSTERESIS_NATS, MARGIN_LIMIT_NATS
+from gammamesh.engine.scene.search import HYSTERESIS_NATS, MARGIN_LIMIT_NATS, MIN_AGE_S
 from gammamesh.engine.scene.timing_priors import NEAR_S
 from gammamesh.engine.state import EngineState
 from gammamesh.engine.thresholds import Thresholds
 from gammamesh.engine.track import TrackState
 from gammamesh.engine.tracker import SETTLING_S, Tracker
 from gammamesh.engine.yards import Yards
-
-MIN_AGE_S = 8
-"""[tuned] A younger source may be a burst, or the start of a passage."""
 
 MIN_STRENGTH_SHARE = 0.5
 """[tuned] Of a target source. A weaker one may be the misfit of another, so it stays a suspect."""
@@ -56,7 +53,8 @@ class Confirmation:
         """Return whether `source` has beaten its rivals, and stands still among the detectors.
 
         Its prior holds the alarm threshold. In rain it needs the classifier's further margin, and
-        what is left of a weakened source needs HYSTERESIS_NATS.
+        what is left of a weakened source needs HYSTERESIS_NATS. So does a margin whose revision is
+        overdue, as it is while many sources share the budget of fits.
         """
         window, thresholds = fit.window, self._thresholds
         age_s, axis = window.axis.end_s - source.changed_s, window.axis
@@ -65,7 +63,8 @@ class Confirmation:
         )
         margin_nats = thresholds.get_alarm(age_s, is_wet=bool(is_wet)) - thresholds.alarm
         margin_nats += HYSTERESIS_NATS * (len(source.changes) > 1)
-        if source.due_s <= axis.end_s or source.margin_nats < margin_nats or age_s < MIN_AGE_S:
+        margin_nats += HYSTERESIS_NATS * (source.due_s <= axis.end_s)
+        if source.due_s == 0 or source.margin_nats < margin_nats or age_s < MIN_AGE_S:
             return False
         if source.changed_s not in axis.edge_set_s:  # the counts that could date it have expired
             return False
@@ -79,8 +78,23 @@ class Confirmation:
             for other in fit.scene
         ):
             return False
+        if any(self._may_be_misfit(source, other) for other in fit.scene):
+            return False
         is_located = self.is_located(fit, source)
         return is_located and self.is_present(fit, source) and not self.may_be_passing(fit, source)
+
+    def _may_be_misfit(self, source: Component, other: Component) -> bool:
+        """Return whether `source` may be the error of a beam's wedge, or of a removal's ramp."""
+        if other.kind is Kind.BEAM and other.changes == source.changes:
+            slots = self._geometry.compute_distances_m(source.point).argsort()[:PEAK_SLOT_COUNT]
+            return not set(other.members).isdisjoint(slots.tolist())
+        is_near = (
+            math.dist(other.point, source.point) < SAME_SOURCE_REACH * self._geometry.spacing_m
+        )
+        return (other.kind is Kind.SOURCE and is_near and not other.has_arrived) and any(
+            start_s < end_s and start_s - NEAR_S <= source.changed_s <= end_s + NEAR_S
+            for start_s, end_s in other.changes
+        )
 
     def is_located(self, fit: SceneFit, source: Component) -> bool:
         """Return whether `source` lies among the detectors, and more than one of them shows it."""

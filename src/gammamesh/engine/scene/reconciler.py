@@ -23,7 +23,7 @@ from gammamesh.engine.readings import PAGE_S, RETENTION_S
 from gammamesh.engine.scene import overloads
 from gammamesh.engine.scene.binning import build_window
 from gammamesh.engine.scene.components import Component, build_source
-from gammamesh.engine.scene.confirmation import MASKING_SHARE, MIN_AGE_S, Confirmation
+from gammamesh.engine.scene.confirmation import MASKING_SHARE, Confirmation
 from gammamesh.engine.scene.estimates import (
     NORMAL_NATS,
     estimate_source,
@@ -40,6 +40,7 @@ from gammamesh.engine.scene.search import (
     HYSTERESIS_NATS,
     ITERATION_COUNT,
     MAX_FIT_COUNT,
+    MIN_AGE_S,
     SUSPECT_NATS,
     Search,
 )
@@ -74,7 +75,7 @@ MIN_INTERVAL_S, MAX_INTERVAL_S, INTERVAL_SHARE = 2, 32, 1 / 4
 URGENT_INTERVAL_S = 4
 """[tuned] Between the reviews of a young unexplained rise, and of a search that is incomplete."""
 
-FITS_PER_S, BURST_FIT_COUNT = 4, 1000
+FITS_PER_S, BURST_FIT_COUNT = 4, 2000
 """[spec] The reviews make this many fits on average, and get at most this far ahead of that."""
 
 RESERVED_FIT_COUNT = 200
@@ -85,6 +86,9 @@ MIN_RISE_RATIO = 1.2
 
 MAX_RADIUS_SPACINGS = 1.0
 """[tuned] The locator, whose grid has no bound, estimates a source with a wider posterior."""
+
+VAGUE_RADIUS_SPACINGS = 0.75
+"""[tuned] The scene also estimates a faint, lone source if the locator's circle is wider."""
 
 MIN_SLOT_COUNT = 4
 """[physics] Fewer detectors do not determine a source's position and strength."""
@@ -471,7 +475,8 @@ class Reconciler:
         parts = [source]
         parts += [c for c in others if not c.key and math.dist(c.point, source.point) < reach_m]
         is_normal = measure_presence(result, source, 0) > NORMAL_NATS
-        if not (is_normal or confirmation.is_masked(result, source)):
+        is_vague = track.estimate.radius_m > VAGUE_RADIUS_SPACINGS * self._spacing_m
+        if not (is_normal or is_vague or confirmation.is_masked(result, source)):
             return False  # the locator has the classifier's model of rain
         joint = join_estimates([integrate_source(result, part) for part in parts])
         newest = max(parts, key=lambda part: part.changed_s)

@@ -53,6 +53,9 @@ AGE_MARGIN_NATS, MIN_MARGIN_NATS, RIVAL_MARGIN_NATS = 30.0, 2.0, 20.0
 """[tuned] A component is revised again after its age, times its margin over the first. That margin
 counts as at least the second for a source, and the third for anything else."""
 
+MIN_AGE_S = 8
+"""[tuned] A younger source may be a burst, or the start of a passage. It is revised only once."""
+
 SETTLED_AGE_RATIO = 2.0
 """[tuned] An even component that no rival comes near is revised after this multiple of its age."""
 
@@ -246,7 +249,7 @@ class Search:
         is_settled = margin >= MARGIN_LIMIT_NATS and not component.is_uneven
         age_ratio = SETTLED_AGE_RATIO if is_settled else lead / AGE_MARGIN_NATS
         delay_s = (self._time_s - component.changed_s) * age_ratio
-        due_s = self._time_s + max(math.ceil(delay_s), 1)
+        due_s = max(self._time_s + max(math.ceil(delay_s), 1), component.changed_s + MIN_AGE_S)
         revised = replace(component, due_s=due_s, margin_nats=min(margin, AGE_MARGIN_NATS))
         whole.scene = [revised if c is component else c for c in whole.scene]
         if best is fit:
@@ -392,7 +395,7 @@ class Search:
         changed = [c.point for c in rival.scene if c.due_s == 0]
         reach_m = NEIGHBOR_SPACINGS * self._spacing_m
         rival.scene = [
-            replace(c, due_s=min(c.due_s, self._time_s))
+            replace(c, due_s=min(c.due_s, max(self._time_s, c.changed_s + MIN_AGE_S)))
             if any(math.dist(c.point, point) < reach_m for point in changed)
             else c
             for c in self._inherit_keys(fit.scene, rival.scene)
