@@ -208,10 +208,13 @@ def _has_same_scales(one: Component, other: Component) -> bool:
 def fit_scene(
     window: Window, scene: Sequence[Component], iteration_count: int, target_nats: float = ABSENT
 ) -> SceneFit:
-    """Return the best of `iteration_count` damped steps. Stop if `target_nats` is unreachable."""
+    """Return the best of `iteration_count` damped steps. Stop if `target_nats` is unreachable.
+
+    A last step that loses is followed by a shorter one. Otherwise each review would repeat it.
+    """
     best = fit = SceneFit(window, scene)
     damping = 1.0
-    for _ in range(iteration_count if scene else 0):
+    while scene and iteration_count > 0:
         updated = fit.update_scene(damping)
         is_scaled = all(map(_has_same_scales, updated, fit.scene))
         if fit.pending_nats < CONVERGED_NATS and fit.is_timed and is_scaled:
@@ -219,6 +222,7 @@ def fit_scene(
         previous_nats, fit = fit.nats, SceneFit(window, updated)
         best = max(best, fit, key=lambda item: item.nats)
         damping *= 1 if fit.nats > previous_nats else 0.5
+        iteration_count -= fit.nats > previous_nats or iteration_count > 1
         change_nats = abs(fit.nats - previous_nats)
         reachable_nats = best.nats + HOPELESS_FACTOR * (fit.pending_nats + change_nats)
         is_hopeless = fit.is_timed and reachable_nats + HOPELESS_NATS < target_nats

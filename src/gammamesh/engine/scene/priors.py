@@ -124,7 +124,7 @@ def build_priors(thresholds: Thresholds, typical_cps: float) -> Priors:
             fault_nats, 0.05, ((1, 0.4, 1.3),), ramp_nats=2, wet_nats=2.5, relief_nats=fault_relief
         ),
         Kind.GROUP: Prior(
-            fault_nats + 4.5,
+            fault_nats + 6.5,
             0.08,
             ((1, 0.25, 0.8),),
             ramp_nats=4,

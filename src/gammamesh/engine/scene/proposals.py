@@ -143,9 +143,7 @@ class Proposer:
             is_near = np.hypot(*(points_m - point).T) < 1.5 * PEAK_SPACINGS * spacing_m
             magnitudes[is_near] *= sigmas[is_near] * sigmas[cell, index] < 0
 
-    def _list_masked_steps(
-        self, fit: SceneFit, sigmas: Singles
-    ) -> list[tuple[Indexes, int, float]]:
+    def _list_masked_steps(self, fit: SceneFit, sigmas: Floats) -> list[tuple[Indexes, int, float]]:
         """Return the rows and a column of the rises `sigmas` that sources may have taken a part of.
 
         With each comes the z by which their threshold is lower. They are those in the second of a
