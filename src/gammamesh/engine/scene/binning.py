@@ -34,8 +34,9 @@ GAP_SHARE = 0.1
 SHADED_SHARE, SHADED_NATS = 0.05, 2 * MARGIN_NATS
 """[tuned] A level this far below its open-ground one shows a stack, and gives this margin."""
 
-TIMING_ERROR_SD = 0.25
-"""[tuned] Of a jump: the error of the mean of a bin within which that jump lies."""
+TIMING_ERROR_SD = 1.5
+"""[tuned] Of a jump: the error of the mean of a bin within which that jump lies. About 0.25 is
+shared by some 36 slots, whose errors the window takes as independent."""
 
 
 def build_detectors(geometry: Geometry, history: History, fit: Fit) -> tuple[Detectors, Floats]:
