@@ -9,6 +9,7 @@ SEEDS = {
     "after_a_removal_that_first_fits_a_stack": ("composed", "grid", 5_001_207),
     "after_a_removal_from_high_counters": ("composed", "harbor", 5_001_227),
     "one_of_a_pair_that_fits_a_shielded_source": ("fixed", "grid", 5_001_103),
+    "before_a_strong_one_until_its_counts_expire": ("composed", "grid", 5_001_031),
     "in_a_gap_until_its_counts_have_expired": ("fixed", "grid", 5_001_234),
     "beside_a_strong_one_that_a_vehicle_shades": ("fixed", "harbor", 5_001_321),
 }

@@ -23,8 +23,10 @@ from gammamesh.engine.track import TrackState
 from gammamesh.engine.tracker import SETTLING_S, Tracker
 from gammamesh.engine.yards import Yards
 
-MIN_MARGIN_NATS = 1.5
-"""[tuned] Each review looks again, so the misfit of another source crosses 0 sooner or later."""
+AGE_MARGIN_NATS, AGE_MARGIN_S = 1.5, 60
+"""[tuned] A source needs a further margin that grows to the first by the second age. Each review
+tests it again, so the misfit of another source crosses 0 sooner or later. One that no
+other overlaps needs it at once, because the classifier can see it too."""
 
 MIN_STRENGTH_SHARE = 0.5
 """[tuned] Of a target source. A weaker one may be the misfit of another, so it stays a suspect."""
@@ -65,7 +67,9 @@ class Confirmation:
             np.abs(window.rise[axis.edges_s[1:] >= source.changed_s]).max() > PARAMETERS.dry_field
         )
         margin_nats = thresholds.get_alarm(age_s, is_wet=bool(is_wet)) - thresholds.alarm
-        margin_nats += MIN_MARGIN_NATS + HYSTERESIS_NATS * (len(source.changes) > 1)
+        is_early = age_s < AGE_MARGIN_S and self.is_overlapped(fit, source)
+        margin_nats += AGE_MARGIN_NATS * (age_s / AGE_MARGIN_S if is_early else 1)
+        margin_nats += HYSTERESIS_NATS * (len(source.changes) > 1)
         margin_nats += HYSTERESIS_NATS * (source.due_s <= axis.end_s)
         if source.due_s == 0 or source.margin_nats < margin_nats or age_s < MIN_AGE_S:
             return False
