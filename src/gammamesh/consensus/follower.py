@@ -167,10 +167,10 @@ class LogReceiver:
             del self._buffer[log_index]
         if self._matches(first):
             match_index = max(match_index, first.log_index)
+        if log.last.term == log.term and not self._has_diverged:
+            match_index = log.last.log_index  # Only this leader has written that entry.
         answers: list[Ack | Reject] = []
         if match_index >= 0:
-            if log.last.term == log.term:  # Only this leader has written that entry.
-                match_index = log.last.log_index
             log.commit_through(min(commit_index, match_index))
             self._has_matched = True
             held_count = 0

@@ -23,6 +23,7 @@ from gammamesh.consensus.messages import (
     ShortAppend,
     SnapshotAck,
     compute_entry_digest,
+    encode_message,
     expand_index_tag,
     get_index_tag,
     get_term_tag,
@@ -148,7 +149,7 @@ class Leadership:
     def build_messages(
         self, now: float, peer_ranks: list[int], get_backlog_bytes: GetBacklogBytes
     ) -> list[AddressedMessage]:
-        """Return at most one broadcast and one repair per follower, unless the radio has a backlog.
+        """Return at most one broadcast, and the repairs for which the radio's backlog has room.
 
         A silent follower gets nothing: it probes until it hears a leader.
         """
@@ -162,8 +163,7 @@ class Leadership:
                 stream.cancel()
                 continue
             live_ranks.append(peer)
-            if (repair := self._build_repair(peer, now, get_backlog_bytes)) is not None:
-                messages.append(repair)
+            messages += self._build_repairs(peer, now, get_backlog_bytes)
         if not self._is_broadcast_due(now):
             return messages
         backlog_bytes = min(
@@ -174,23 +174,30 @@ class Leadership:
         if backlog_bytes <= max_bytes:
             message, delivery = self._build_broadcast(live_ranks, now)
             if live_ranks:
-                messages.append((tuple(live_ranks), message, delivery))
+                # A term's no-op confirms buffered entries, which may make a repair needless.
+                is_first = isinstance(message, Append) and message.previous.term < self._log.term
+                messages.insert(
+                    0 if is_first else len(messages), (tuple(live_ranks), message, delivery)
+                )
         return messages
 
-    def _build_repair(
+    def _build_repairs(
         self, peer_rank: int, now: float, get_backlog_bytes: GetBacklogBytes
-    ) -> AddressedMessage | None:
+    ) -> list[AddressedMessage]:
         stream = self.streams[peer_rank]
         if not stream.has_unsent_data:
-            return None
+            return []
         is_short = stream.count_unsent_messages() <= limits.MAX_URGENT_MESSAGE_COUNT
         is_urgent = is_short or self._is_needed(peer_rank, now)
         delivery = Delivery.RELIABLE if is_urgent else Delivery.BULK
-        if get_backlog_bytes(peer_rank, delivery) > self._size_limits.backlog_bytes:
-            return None
-        stream.busy_at = now
-        repair = stream.build_message(self._references)
-        return None if repair is None else ((peer_rank,), repair, delivery)
+        free_bytes = self._size_limits.backlog_bytes - get_backlog_bytes(peer_rank, delivery)
+        messages: list[AddressedMessage] = []
+        while free_bytes >= 0 and stream.has_unsent_data:
+            stream.busy_at = now
+            if (repair := stream.build_message(self._references)) is not None:
+                messages.append(((peer_rank,), repair, delivery))
+                free_bytes -= len(encode_message(repair))
+        return messages
 
     def _is_needed(self, peer_rank: int, now: float) -> bool:
         """Return whether this follower is among the next that can complete a quorum."""
