@@ -103,6 +103,7 @@ A leader at 193 B/s gave a catch-up 5 B/s, so regions of five replicas did not r
 | In whole frames behind urgent data, whenever the transmitter is idle | 68, but 25 while a backfill saturates the leader |
 | The same, in turn with urgent data, and at least every 3 s | The same, and about 50 under that backfill |
 
+The interval is now 2.5 s, for a port's larger snapshots. Two such frames in a row once silenced the other follower into an election, so a heartbeat now joins the second.
 Whole frames cost an entry up to 1.2 s. They also made followers ping, and the leader repeat entries whose answers were only late, which ate most of the gain at first.
 Pings now start at 2.2 s, and an entry is repeated only if no follower is spare.
 

@@ -245,9 +245,10 @@ class Leadership:
         follows_pause = now >= self._sent_at + limits.REPEAT_AFTER_S
         first_index = self._find_first_index(peer_ranks) if follows_pause else self.next_index
         # Until the no-op commits, quick heartbeats make a follower report a lost frame sooner.
-        is_repairing = any(stream.has_unsent_data for stream in self.streams.values())
-        is_slow = self._is_established() or is_repairing
-        interval_s = limits.HEARTBEAT_INTERVAL_S if is_slow else limits.RETRY_INTERVAL_S
+        is_established = self._is_established()
+        interval_s = limits.HEARTBEAT_INTERVAL_S if is_established else limits.RETRY_INTERVAL_S
+        if any(stream.has_gap for stream in self.streams.values()):
+            interval_s = limits.REPAIR_HEARTBEAT_INTERVAL_S
         self.heartbeat_deadline, self._sent_at = now + interval_s, now
         previous = log.get_position(max(first_index - 1, log.base.log_index))
         entries: list[tuple[int, Payload]] = []

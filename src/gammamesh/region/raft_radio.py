@@ -10,7 +10,7 @@ from gammamesh.consensus.types import Delivery
 from gammamesh.protocol.link.port import FrameBuilder, Priority, Radio
 from gammamesh.region import messages
 
-IDLE_S, MAX_BULK_INTERVAL_S = 0.03, 3.0
+IDLE_S, MAX_BULK_INTERVAL_S = 0.03, 2.5
 """A message of a catch-up starts once the transmitter has been idle this long, or this often.
 
 It takes a whole frame. At a bulk priority the radio would cut it, and halve its rate.
