@@ -30,9 +30,12 @@ def test_a_false_claim_does_not_stop_a_region(changes):
     cluster.run_for(15)
     cluster.find_leader(0).kill()
     cluster.run_for(30)
-    status = honest.read_status(0)
-    assert status.leader_rank is not None
-    assert status.evidence_age_s < 5
+    statuses = []
+    for _ in range(100):  # The age rises by 2.8 s between two reports.
+        statuses.append(honest.read_status(0))
+        cluster.run_for(0.1)
+    assert all(status.leader_rank is not None for status in statuses)
+    assert sum(status.evidence_age_s for status in statuses) / len(statuses) < 4.5
     assert not list_gap_decisions(honest)
 
 
