@@ -67,6 +67,7 @@ the [manual](../README.md#documentation) has the current ones. Files named `bug-
 - [Region time](region-time.md)
 - [Who runs the engine, and who gets the halo](follower-scoring.md)
 - [Scoring on slow nodes: slices, or a worker process](scoring-in-slices.md)
+- [A scoring lag that never ended](scoring-backlog.md)
 - [Storage layout](storage-layout.md)
 - [Archive repair](archive-repair.md)
 - [Auditing an alarm](audit.md)
@@ -109,6 +110,7 @@ the [manual](../README.md#documentation) has the current ones. Files named `bug-
 
 - [Baseline](baseline.md)
 - [Scale and region size](scale.md)
+- [Where the main job's time goes](time-table.md)
 - [The engine's CPU time](engine-cpu.md)
 - [CPU of the node and detector processes](node-cpu.md)
 - [Memory and start-up of node processes](node-memory.md)

@@ -18,6 +18,7 @@ That is 0 in `replay` and in the campaigns, so their results do not change, and 
 |---|---|
 | Over 0.5 s | No step of a rerun starts. Its pages stay late, which withholds `clear`. Each fresh job begins with no backlog, so the rerun still advances. |
 | Over 4 s | The paths get one fit of two steps, without trials. A follower reviews only sudden rises and the ends of pages. |
+| Over 16 s, beside a source | Only the ends of pages are reviewed. The screen triggers all the time there, so the six reviews of a page were spent on the known sources anyway. Those seconds are rerun later. |
 
 ## Measurements
 
@@ -32,5 +33,5 @@ That is 0 in `replay` and in the campaigns, so their results do not change, and 
 ## What failed
 
 - **Reviewing only the ends of pages once the backlog exceeds 16 s.** I expected the rerun of those seconds to find whatever was skipped. But the review of a page's end takes an untested rise of 6 s
-  for a bursting counter, and the rerun inherits that. A source of 25 cps was lost (`test_a_source_that_comes_and_goes_in_a_lag_alarms_before_any_clear`). Sudden rises are therefore always reviewed.
-  The last two rows above still had this rule.
+  for a bursting counter, and the rerun inherits that. A source of 25 cps was lost (`test_a_source_that_comes_and_goes_in_a_lag_alarms_before_any_clear`). Sudden rises are therefore always reviewed
+  in a region without a source. The last two rows above still had the rule everywhere. Without it at all, the maximum in region 264 was 127 s; with it beside sources, 41 s (the scene changed in between).
