@@ -21,3 +21,15 @@ The sources then alarm after 329 and 570 s, but so do changes without a source. 
 | The ground rises by 3 to 6% over a radius of 20 to 45 m | 3 | 9 |
 
 **Tests.** Both seeds in `tests/known_issues/test_campaign_seeds.py`, expected to fail.
+
+## Against the oracle
+
+With `campaign scorecard --parts dry=32 --first-seed 5100000` at 74c31528, the oracle alarms within 90 s on 106 of 128 sources, and the engine on 103. The oracle misses 1 in 900 s, and the engine 6:
+
+| Sources | Nearest detectors | What binds |
+|---|---|---|
+| 2 | 57 m; 42 m | The statistic stays under 19 nats. |
+| 2 | 31 and 58 m; 11 and 75 m | They have 71 and 546 nats, but lead a faulty detector by at most 5.6, where 5.9 are needed. Lone counters that step up already alarm in 2 of 96 cases. |
+| 2 | At the site's edge or corner | The side of a shower fits as well. The oracle has no such rival in dry weather. |
+
+All but the first were suspected at their positions. In the last kind, the time course had spoken against rain by 4.6 nats while the onset's bins were narrow, and by 1.3 once they were merged. Keeping those odds would not have been enough.

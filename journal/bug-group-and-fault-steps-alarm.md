@@ -24,15 +24,20 @@ rain no relief. Seed 3000186 then passes, and standing sources are only delayed.
 
 **Not tried.** A fault lasts, so a rise that ends while it waits could be tested again as of its end, without the wait.
 
-**Lower odds** for groups bring them under the oracle's rate, but [lost a source](counter-groups.md#a-better-statistic-or-other-odds). In the rise of a shower, one detector at +30 or +50% still
+**Lower odds** for groups have [since brought them](counter-groups.md#a-better-statistic-or-other-odds) under the oracle's rate. In the rise of a shower, one detector at +30 or +50% still
 alarms in 16 of 240 trials (seeds from 4600000).
 
 **Eight doubled counters** alarm by design, because overloaded counters need not have a source's shape. The alarm says that a fault fits better.
 
-**Tests.** Expected failures in `tests/engine/test_counter_groups.py`, `test_open_misses.py` and `tests/known_issues/test_campaign_seeds.py`.
+**Tests.** Expected failures in `tests/engine/test_open_misses.py` and `tests/known_issues/test_campaign_seeds.py`.
 
 ## After restarts, across a border
 
 83 single detectors within 40 m of a border stepped up before or during a shower, on 14 sites whose regions each restarted three times. Five alarmed,
 and the same five did without the restarts, within a second. So no effect of a restart was reproduced. The two that were traced to their alarm had passed
 the corroboration threshold by under 1 nat.
+
+## One counter in rising rain is a trade
+
+A faulty counter's odds are lowered by 3.4 nats while rain rises, and [each nat](rain-thresholds.md) finds 2.4 more of 100 sources within 90 s. A city has 3.85 such steps a week, and rain rises for 2% of the time.
+So 16 alarms in 240 are 0.005 false alarms a week. In the steepest synthetic shower, 13 of 40 alarm (seeds from 5120000), which would be 0.025 a week. P5 allows 1, and a miss is worse, so the odds stay.

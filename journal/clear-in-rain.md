@@ -57,3 +57,9 @@ requires 60%, so it was not chosen. A tolerance of 1 gives 58% there. A toleranc
 * The check ends after 5 hours, and its anchor does not survive a restart. A follower does not run it, so a new leader
   can report `clear` over a source that was absorbed before the election.
 * The absorbed source still raises no alarm.
+
+## The target of 60%
+
+With verified history, 24 regions that had learned a shower (seeds from 4600000) were `clear` for 42% of the next one and the hour after it: 53 to 100% in most showers that add under 12%, and
+at most 35% in those that add over 25%. By then counting noise is only a tenth of a step's variance. The rest is how each detector's response differs from the last shower's, which the model has right: the mean squared z is 0.95.
+Without `rain_leakage`, the share is 59%. But that is the measured quarter of a source that the fitted field absorbs, so the exclusions would be false. The target is missed.
