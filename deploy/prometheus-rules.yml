@@ -78,7 +78,7 @@ groups:
           > 0.9 * scalar(max(gammamesh_link_limit_bytes_per_second))
         for: 30m
         labels: {severity: ticket}
-        annotations: {summary: "A link of region {{ $labels.region }} is over 90% loaded."}
+        annotations: {summary: "A radio of region {{ $labels.region }} is over 90% loaded."}
       - alert: FramesRejected
         expr: >-
           max by (region)

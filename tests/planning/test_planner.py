@@ -5,6 +5,7 @@ import sys
 from collections import Counter
 from itertools import count
 
+import msgspec
 import numpy as np
 import pytest
 from hypothesis import given, settings
@@ -14,7 +15,11 @@ from scipy.spatial.distance import cdist, pdist
 
 from gammamesh.model.config import Config, PlannerConfig
 from gammamesh.model.errors import InputError
-from gammamesh.planning.deployment.plan_files import read_process_plan, write_deployment
+from gammamesh.planning.deployment.plan_files import (
+    read_process_plan,
+    write_deployment,
+    write_record,
+)
 from gammamesh.planning.deployment.planner import pack_replicas, plan_deployment, plan_network
 from gammamesh.planning.topology.geometry import get_points, label_components
 from gammamesh.planning.topology.network import list_active_specs
@@ -211,6 +216,15 @@ def test_damaged_plan_file_is_refused(tmp_path, offset, expected_message):
     (tmp_path / "node-0.plan").write_bytes(data)
     with pytest.raises(InputError, match=expected_message):
         read_process_plan(tmp_path, "node-0")
+
+
+def test_a_plan_file_with_the_retired_radio_key_opens(tmp_path):
+    write_deployment(tmp_path, plan_site(SITES["single"]))
+    plan = read_process_plan(tmp_path, "node-0")
+    content = msgspec.msgpack.decode(msgspec.msgpack.encode(plan))
+    content["config"]["radio"]["shared_transmitter"] = False
+    write_record(tmp_path / "node-0.plan", content)
+    assert read_process_plan(tmp_path, "node-0") == plan
 
 
 def test_reading_a_plan_does_not_import_the_planner():

@@ -50,7 +50,7 @@ HEALTH_GAUGES: dict[str, tuple[str, Callable[[RegionHealthRecord], float]]] = {
         lambda h: len(list_impaired_nodes(h)),
     ),
     "link_bytes_per_second": (
-        "Load of the leader's busiest link.",
+        "Load of the region's busiest node radio.",
         lambda h: h.busiest_link_bytes_per_s,
     ),
     "longest_turn_seconds": (
@@ -170,6 +170,6 @@ def _collect_desk_metrics(desk: Desk, statuses: Sequence[RegionStatusRecord]) ->
         ("missing_attachments", "Files not on this disk.", len(desk.attachments.missing_digests)),
         ("unreachable_peers", "Other desks down.", sum(bool(p.last_error) for p in desk.peers)),
         ("storage_failed", "1 while writes fail.", desk.store.write_error is not None),
-        ("link_limit_bytes_per_second", "Each link's budget.", desk.config.radio.bytes_per_s),
+        ("link_limit_bytes_per_second", "Each radio's budget.", desk.config.radio.bytes_per_s),
     ):
         yield GaugeMetricFamily(f"gammamesh_{name}", description, value)

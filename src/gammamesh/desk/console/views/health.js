@@ -168,7 +168,7 @@ function renderTotals({ regions, pending_webhook_count }, reported) {
       ),
     ),
     renderReported(
-      `Busiest link, B/s of ${state.site.link_bytes_per_s}`,
+      `Busiest radio, B/s of ${state.site.link_bytes_per_s}`,
       busiest,
       busiest > BUSY_LINK_FRACTION * state.site.link_bytes_per_s,
     ),
@@ -231,7 +231,7 @@ function renderRegions(regions) {
         "Silent",
         "Quarantined",
         "Bad clocks",
-        "Busiest link",
+        "Busiest radio",
       ],
       listed.map(renderRow),
     ),

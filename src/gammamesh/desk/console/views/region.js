@@ -114,7 +114,7 @@ function renderRegionHealth(health) {
         "Background",
         `${health.background_cps.toFixed(0)} cps, rain +${Math.max(0, Math.round(health.rain_fraction * 100))}%`,
       ],
-      ["Busiest link", renderLinkLoad(health.busiest_link_bytes_per_s)],
+      ["Busiest radio", renderLinkLoad(health.busiest_link_bytes_per_s)],
       ["Silent", renderIdList(health.silent_detectors)],
       ["Quarantined", renderIdList(health.quarantined_detectors)],
       ["Bad clocks", renderIdList(health.bad_clock_detectors)],
