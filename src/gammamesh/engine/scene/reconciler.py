@@ -17,6 +17,7 @@ from gammamesh.engine.changes import Change, ChangeKind
 from gammamesh.engine.fit import JointEstimate
 from gammamesh.engine.history import FINE_PAGE_COUNT, Fit, History
 from gammamesh.engine.identity import RESOLUTION_SPACINGS, SAME_SOURCE_REACH, IncidentRegistry
+from gammamesh.engine.pacing import is_behind
 from gammamesh.engine.parameters import PARAMETERS
 from gammamesh.engine.quarantine import Quarantines
 from gammamesh.engine.readings import PAGE_S, RETENTION_S
@@ -110,6 +111,7 @@ class Reconciler:
         self._tracker, self._registry, self._quarantines = tracker, registry, quarantines
         self._confirmation = Confirmation(tables.geometry, tables.thresholds, self._state, tracker)
         self._reviewed: object = None
+        self._reviewed_s = -NEVER_S
         self.suspects: list[Component] = []
         self.fit_count = 0.0
 
@@ -118,11 +120,15 @@ class Reconciler:
         return self._state.scene.due_s or NEVER_S
 
     def review(self, fit: Fit) -> bool:
-        """Improve the scene if that is due. Return whether the tracks have changed."""
+        """Improve the scene if that is due. Return whether the tracks have changed.
+
+        An engine that is behind reviews it only every MAX_INTERVAL_S.
+        """
         state, changes = self._state, self._list_recent_changes()
         if changes and state.time_s < state.scene.due_s and self._reviewed == self._list_stays():
             return False
-        if changes and self._count_spare_fits() <= 0:
+        is_deferred = is_behind() and state.time_s < self._reviewed_s + MAX_INTERVAL_S
+        if changes and (is_deferred or self._count_spare_fits() <= 0):
             state.scene.due_s = state.time_s + URGENT_INTERVAL_S
             return False
         self._tracker.forget_joint_estimates()
@@ -143,7 +149,7 @@ class Reconciler:
             rise_interval_s = max(INTERVAL_SHARE * (fit.end_s - rise_s), URGENT_INTERVAL_S)
             interval_s = min(interval_s, rise_interval_s)
         state.scene.due_s = state.time_s + int(np.clip(interval_s, MIN_INTERVAL_S, MAX_INTERVAL_S))
-        self._reviewed = self._list_stays()
+        self._reviewed, self._reviewed_s = self._list_stays(), state.time_s
         return is_changed
 
     def measure_end_odds(self, track: Track, fit: Fit) -> float | None:

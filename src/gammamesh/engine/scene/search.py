@@ -14,6 +14,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from gammamesh.engine.arrays import Point
+from gammamesh.engine.pacing import is_behind
 from gammamesh.engine.scene.components import UNEVEN_SCATTER_SD, Component
 from gammamesh.engine.scene.fit import SceneFit, fit_scene
 from gammamesh.engine.scene.priors import ABSENT, Kind
@@ -80,7 +81,8 @@ until its z^2 grows by the nats that it lacked."""
 class Search:
     """One review of `window`. Sources with `fixed_keys` cannot be removed.
 
-    No revision starts after `max_fit_count` fits.
+    No revision starts after `max_fit_count` fits. An engine that is behind tries only the highest
+    peak, and revises only one component that is new or lacks a track.
     Afterwards, `rises_s` are the onsets of the rises with URGENT_SIGMAS that are unexplained, and
     `is_complete` is whether the births came to an end, so that the scene describes the counts.
     """
@@ -118,6 +120,7 @@ class Search:
             if (
                 not (new or (due and count < MAX_REVISION_COUNT))
                 or self._window.work.fit_count > self._max_fit_count
+                or (is_behind() and (count or not new))
             ):
                 break
             fit = self._revise(fit, min(new or due, key=lambda c: c.due_s))
@@ -139,7 +142,8 @@ class Search:
 
     def _explain_peak(self, fit: SceneFit) -> SceneFit | None:
         """Return `fit` after the birth at the highest peak that has one which gains."""
-        for peak in itertools.islice(self._proposer.list_peaks(fit, None), PEAK_COUNT):
+        peak_count = 1 if is_behind() else PEAK_COUNT
+        for peak in itertools.islice(self._proposer.list_peaks(fit, None), peak_count):
             if peak.sigmas > URGENT_SIGMAS:
                 self.rises_s.append(self._window.axis.edges_s.item(peak.bin_index))
             if self._is_rejected(peak):
