@@ -27,3 +27,23 @@ def test_the_state_after_many_visits_is_small_and_keeps_the_standing_source():
     assert list_incidents(standing) == list_incidents([last])
     assert all(decision.sources for decision in standing)
     assert not restored.advance(site.end_s - 1)[-1].sources
+
+
+def test_the_state_after_a_long_walk_is_small_and_gives_no_further_incident():
+    site, export_s = SyntheticSite(800), START_S + 520
+    for time_s in range(START_S + 20, export_s + 60):
+        point = 40 + 0.5 * (time_s - START_S), 200 + 80 * np.sin(time_s / 90)
+        site.add_source(point, 30, time_s, time_s + 1)
+    counts = site.draw_counts()
+    monitor = site.create_monitor(counts)
+    monitor.add_counts(START_S, counts[START_S:export_s])
+    last = monitor.advance(export_s - 1)[-1]
+    state = monitor.export_compact_state()
+    assert len(last.sources) == 1 and len(state) < 4500
+
+    restored = RegionMonitor(site.layout, CONFIG, state)
+    restored.apply_decision(last)
+    restored.add_counts(restored.resume_s, counts[restored.resume_s :])
+    decisions = restored.advance(site.end_s - 1)
+    assert list_incidents([last, *decisions]) == list_incidents([last])
+    assert not decisions[-1].sources

@@ -13,6 +13,7 @@ from gammamesh.engine.changes import MASK_RATIO, Change
 from gammamesh.engine.readings import RETENTION_S
 from gammamesh.engine.smoother import REFERENCE
 from gammamesh.engine.state import EngineState
+from gammamesh.engine.track import Track
 from gammamesh.model.reading import NO_READING
 
 MEAN, NOISE, SQUARE, MASK = range(4)
@@ -103,3 +104,29 @@ def _add_passage(
                 sums[NOISE, index, slot] += share * passage[NOISE, slot]
                 sums[SQUARE, index, slot] += share * passage[MEAN, slot] * excess_cps[slot]
                 sums[MASK, index, slot] += MASK_RATIO * excess_cps[slot] ** 2 * (share < 1)
+
+
+def merge_passages(state: EngineState) -> None:
+    """Join the consecutive passages of each track within a bin, and all those that have no track.
+
+    The bins' sums and variances stay the same. The joined change keeps the newest id.
+    """
+    owners = {key: track for track in state.tracks for key in track.earlier_change_ids}
+    newest: dict[tuple[Track | None, int], int] = {}
+    for key, change in sorted(state.changes.items(), key=lambda item: item[1].start):
+        index, last = state.edges_s.searchsorted([change.start[0], change.start[1] - 1], "right")
+        if change.passage is None or index != last or index == len(state.edges_s):
+            continue
+        track = owners.get(key)
+        older_key, newest[track, index] = newest.get((track, index), key), key
+        older = state.changes[older_key]
+        if older is change or older.passage is None or (track and older.start[1] < change.start[0]):
+            continue
+        change.start = change.end = older.start[0], max(older.start[1], change.start[1])
+        change.passage = change.passage + older.passage
+        change.excess = np.maximum(change.excess, older.excess)
+        del state.changes[older_key]
+        if track:
+            track.earlier_change_ids.remove(older_key)
+            pages = track.passage_ids.items()
+            track.passage_ids = {page: i for page, i in pages if i not in (key, older_key)}
