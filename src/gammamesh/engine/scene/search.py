@@ -287,13 +287,9 @@ class Search:
         if component.key not in self._fixed_keys:
             yield others, component.kind, True
         group = [] if component.key else self._list_coincident(fit, component)
-        kept = [
-            c
-            for c in fit.scene
-            if self._is_kept(c) or math.dist(c.point, component.point) > reach_m
-        ]
+        kept = [c for c in fit.scene if c.anchor or math.dist(c.point, component.point) > reach_m]
         kept = [c for c in kept if c.key or c not in group]
-        if 1 < len(fit.scene) - len(kept) + self._is_kept(component) <= MAX_REBUILT_COUNT + 1:
+        if 1 < len(fit.scene) - len(kept) + bool(component.anchor) <= MAX_REBUILT_COUNT + 1:
             yield kept, None, False
         changes, log_levels = component.changes, component.log_levels
         for index in range(1, len(changes)):
@@ -304,11 +300,6 @@ class Search:
         if len(changes) > 1 and log_levels[-1] > ABSENT:
             ended = replace(component, log_levels=np.append(log_levels[:-1], ABSENT), due_s=0)
             yield [*others, ended], component.kind, True
-
-    def _is_kept(self, component: Component) -> bool:
-        """Return whether a birth would lack its anchor, or the expired counts that dated it."""
-        is_dated = component.changes[0][0] in self._window.axis.edge_set_s
-        return bool(component.anchor or (component.key and not is_dated))
 
     def _rebuild(
         self, fit: SceneFit, scene: list[Component], center: Point, excluded_kind: Kind | None
@@ -347,7 +338,7 @@ class Search:
 
     def _list_coincident(self, fit: SceneFit, component: Component) -> list[Component]:
         """Return `component` and the nearest rises at its time, if sources could replace it."""
-        if self._is_kept(component) or not component.is_single_rise:
+        if component.anchor or not component.is_single_rise:
             return []
         edges_s = self._window.axis.edges_s
 
@@ -355,9 +346,7 @@ class Search:
             first, last = edges_s.searchsorted([other.changed_s, component.changed_s], "right")
             return abs(other.changed_s - component.changed_s) <= MIN_RAMP_S or abs(first - last) < 2
 
-        rises = [
-            c for c in fit.scene if c.is_single_rise and is_coincident(c) and not self._is_kept(c)
-        ]
+        rises = [c for c in fit.scene if c.is_single_rise and is_coincident(c) and not c.anchor]
         rises.sort(key=lambda c: math.dist(c.point, component.point))
         return rises[: MAX_REBUILT_COUNT + 1]
 
@@ -399,7 +388,12 @@ class Search:
         return new
 
     def _measure_gain(self, fit: SceneFit, rival: SceneFit) -> float:
-        kept = {c.key for c in self._inherit_keys(fit.scene, rival.scene)}
+        """No birth can date an arrival within a bin, so a tracked source keeps such a time."""
+        kept = {c.key: c.changes[0] for c in self._inherit_keys(fit.scene, rival.scene)}
+        for c in fit.scene:
+            is_dated = not c.key or c.changes[0][0] in self._window.axis.edge_set_s
+            if not is_dated and kept.get(c.key, c.changes[0]) != c.changes[0]:
+                return ABSENT
         lost = [c.key for c in fit.scene if c.key and c.key not in kept and c.is_active_source]
         if any(key in self._fixed_keys for key in lost):
             return ABSENT
