@@ -198,6 +198,17 @@ def test_replayed_traffic_is_rejected_and_counted(restarts):
     assert second.radio.rejected_frame_count >= 50
 
 
+def test_a_replay_of_the_current_sessions_handshake_is_counted_and_not_answered():
+    network = Network()
+    stations = connect_pair(network)
+    frames, network.frames = network.frames, []
+    for _, frame in frames:
+        network.host.receive_frame(frame, network.now)
+        network.run_for(2)
+    assert sum(station.radio.rejected_frame_count for station in stations) == len(frames)
+    assert network.frames == []
+
+
 @settings(max_examples=300, derandomize=True, deadline=None)
 @given(st.data())
 def test_altered_frames_have_no_effect(data):

@@ -33,6 +33,7 @@ from gammamesh.protocol.codec.frame import (
     MEMBERS_SHIFT,
     MESSAGE,
     NEIGHBOR_KEY_BYTES,
+    NONCE_BYTES,
     OFFER,
     PLAIN,
     PREFIX_BYTES,
@@ -479,6 +480,7 @@ class Link:
         self.last_heard = now
 
     def _receive_handshake(self, kind: int, frame: bytes, now: float) -> None:
+        self._reject_replayed_handshake(frame[HEADER_BYTES:][:NONCE_BYTES])
         try:
             self.handshake.receive(kind, frame, now)
         except PeerVersionError:
@@ -488,6 +490,7 @@ class Link:
 
     def _receive_welcome(self, frame: bytes, counter: int, now: float) -> None:
         peer_nonce = get_welcome_nonce(frame)
+        self._reject_replayed_handshake(peer_nonce)
         is_repeated = self.handshake.is_session_nonce(peer_nonce)
         keys = self.keys if is_repeated else self.handshake.derive_candidate(peer_nonce)
         offer = keys and open_welcome(frame, keys)
@@ -496,6 +499,11 @@ class Link:
         if not is_repeated:
             self._start_session(peer_nonce, now)
             self._receive_offer(counter, offer)
+
+    def _reject_replayed_handshake(self, peer_nonce: bytes) -> None:
+        """A peer that has adopted this session never sends its nonce again."""
+        if self._is_confirmed and self.handshake.is_session_nonce(peer_nonce):
+            raise ProtocolError(f"handshake frame from {self.peer} is a replay")
 
     def _confirm_session(self, counter: int) -> None:
         """Frames before `counter` may have the member tags of an earlier session."""
