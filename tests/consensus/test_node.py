@@ -6,7 +6,13 @@ import pytest
 
 from gammamesh.consensus import limits
 from gammamesh.consensus.limits import SizeLimits
-from gammamesh.consensus.messages import Probe, SnapshotChunk, decode_message, encode_message
+from gammamesh.consensus.messages import (
+    Probe,
+    SnapshotChunk,
+    Status,
+    decode_message,
+    encode_message,
+)
 from gammamesh.consensus.node import Role
 from gammamesh.consensus.types import Entry, StoredState, create_empty_state
 from gammamesh.model.reading import LOG_START, LogPosition
@@ -115,6 +121,21 @@ def test_a_request_for_a_pre_vote_grants_one_to_a_better_log():
     probe = Probe(0, LOG_START, is_pre_vote=True)
     group.nodes[first].receive(second, encode_message(probe), group.now)
     assert group.nodes[first].role is Role.CANDIDATE
+
+
+@pytest.mark.parametrize(("campaign_s", "would_vote"), [(1, False), (10, True)])
+def test_only_an_old_candidate_grants_a_pre_vote_to_an_equal_log(campaign_s, would_vote):
+    group, leader, (first, second) = start_group()
+    group.kill(leader)
+    group.isolate(first)
+    group.run_for(4)
+    node = group.nodes[first]
+    node.receive(second, encode_message(Probe(0, LOG_START, is_pre_vote=True)), group.now)
+    group.poll(first)
+    group.run_for(campaign_s)
+    node.receive(second, encode_message(Probe(0, node.last_position, is_pre_vote=True)), group.now)
+    answers = [decode_message(item.payload) for item in node.take_messages(group.now, lambda *_: 0)]
+    assert [item.would_vote for item in answers if isinstance(item, Status)] == [would_vote]
 
 
 def test_long_entry_causes_no_election():
