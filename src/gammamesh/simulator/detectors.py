@@ -27,7 +27,7 @@ DRAIN_POLL_INTERVAL_S = 0.5
 class HistoryRecorder:
     """Writes `event,address,time_s,count,site_time_s` lines, where event is stamp or ack.
 
-    `time_s` is in site time, by the correction that `beacon_clock` has last heard.
+    `time_s` is in site time, by the correction that `beacon_clock` had heard at the stamp.
     """
 
     beacon_clock: BeaconClock
@@ -36,16 +36,18 @@ class HistoryRecorder:
         self._file = file
         self._address = address
         self._clock = clock
+        self._site_times_s: dict[int, int] = {}
+        """By log time, of the readings that are not yet acknowledged."""
 
     def handle_stamp(self, time_s: int, count: int) -> None:
-        self._write_line("stamp", time_s, count)
+        self._site_times_s[time_s] = time_s - self.beacon_clock.time_correction_s
+        self._write_line("stamp", self._site_times_s[time_s], count)
 
     def handle_acknowledgement(self, time_s: int, count: int) -> None:
-        self._write_line("ack", time_s, count)
+        self._write_line("ack", self._site_times_s.pop(time_s), count)
 
     def _write_line(self, event: str, time_s: int, count: int) -> None:
         site_time_s = self._clock.read_site_time()
-        time_s -= self.beacon_clock.time_correction_s
         self._file.write(f"{event},{self._address},{time_s},{count},{site_time_s:.2f}\n")
 
 
