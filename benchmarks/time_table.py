@@ -19,7 +19,7 @@ from msgspec.structs import replace
 
 from benchmarks.multi_machine import read_json
 from benchmarks.traces import ACTIVITIES, Traces
-from benchmarks.workload import Load, match_sources, score_decisions
+from benchmarks.workload import DEADLINE_S, Load, match_sources, score_decisions
 from gammamesh.evaluation.detection.city import City
 from gammamesh.evaluation.detection.methods.oracle import LocalOracle
 from gammamesh.model.config import Config
@@ -40,6 +40,7 @@ PHASES = ("mesh", "scoring", "commit", "report", "desk")
 LEVELS = (0.5, 0.9, 0.99, 1.0)
 LEVEL_NAMES = ("p50", "p90", "p99", "Last")
 LISTED_COUNT = 12
+MIN_DRAIN_S = 15
 
 
 class Alarm(NamedTuple):
@@ -50,6 +51,7 @@ class Alarm(NamedTuple):
     decision: dict | None
     phases_s: list[float]
     oracle_s: float
+    is_disturbed: bool
 
     @property
     def total_s(self) -> float:
@@ -111,22 +113,23 @@ def list_alarms(city: City, load: Load, traces: Traces, decisions: list[dict]) -
             decision, region = pairs[0][0], pairs[0][0]["region"]
             phases_s = [decision["time_s"] + 1 - truth.start_s, *measure_phases(traces, decision)]
         oracle_s = measure_oracle_delay(city, load, truth)
-        alarms.append(Alarm(truth, region, decision, phases_s, oracle_s))
+        is_disturbed = load.traffic.is_near(truth, set(), truth.start_s + DEADLINE_S)
+        alarms.append(Alarm(truth, region, decision, phases_s, oracle_s, is_disturbed))
     return alarms
 
 
 def print_alarm_times(alarms: list[Alarm]) -> None:
     found = [alarm for alarm in alarms if alarm.decision]
     limits_s = [alarm.oracle_s + LEAST_TRANSPORT_S for alarm in alarms]
-    ratios = [
-        alarm.total_s / limit_s
-        for alarm, limit_s in zip(alarms, limits_s, strict=True)
-        if limit_s < math.inf
-    ]
+    ratios = {False: [], True: []}
+    for alarm, limit_s in zip(alarms, limits_s, strict=True):
+        if limit_s < math.inf:
+            ratios[alarm.is_disturbed].append(alarm.total_s / limit_s)
     rows = [
         ["**Appearance to the desk's client**", *format_levels(a.total_s for a in alarms), ""],
         ["**Limit**: oracle and least transport", *format_levels(limits_s), ""],
-        ["Each source's ratio to its limit", *format_levels(ratios), ""],
+        [f"Ratio to its limit: {len(ratios[False])} alone", *format_levels(ratios[False]), ""],
+        [f"The same: {len(ratios[True])} beside traffic", *format_levels(ratios[True]), ""],
         ["counting, of the found", *format_levels(a.phases_s[0] for a in found), ""],
         ["the oracle's, of the same", *format_levels(a.oracle_s for a in found), ""],
         *list_phase_rows(np.reshape([alarm.phases_s[1:] for alarm in found], (-1, len(PHASES)))),
@@ -145,7 +148,7 @@ def list_phase_rows(phases_s: np.ndarray) -> list[list[str]]:
 
 
 def print_second_times(traces: Traces, first_s: int, end_s: int) -> np.ndarray:
-    """Return each region's p99 of the time until a second is committed and scored."""
+    """Return each region's mean time until a second is committed and scored, or the run ends."""
     seconds = np.arange(first_s, end_s)
     delays_s = {
         name: np.array([traces.find_times(r, f"{name}_s", seconds) for r in traces.regions])
@@ -167,7 +170,7 @@ def print_second_times(traces: Traces, first_s: int, end_s: int) -> np.ndarray:
         "as the median over the seconds; then over all region-seconds."
     )
     print_table(title, header, rows)
-    return np.quantile(delays_s["finished"], 0.99, axis=1, method="higher")
+    return np.minimum(delays_s["finished"], end_s + MIN_DRAIN_S - seconds).mean(axis=1)
 
 
 def measure_shares(steps: np.recarray, core_share: float) -> dict[str, float]:
@@ -274,7 +277,7 @@ def print_last_alarms(run: Run, title: str, alarms: list[Alarm]) -> None:
                 f"{alarm.region}: ({truth.x_m:.0f}, {truth.y_m:.0f}) from {truth.start_s}",
                 *map(format_number, (alarm.oracle_s, counting_s, sum(transport_s))),
                 phase,
-                "yes" if run.load.traffic.is_near(truth, set(), last_s) else "no",
+                "yes" if alarm.is_disturbed else "no",
                 *run.describe_region(alarm.region, truth.start_s, last_s),
             ]
         )
@@ -333,7 +336,7 @@ def print_report(directory: Path) -> None:
         [region, format_number(delay_s), *run.describe_region(region, first_s, end_s)]
         for region, delay_s in zip(tail_regions[:LISTED_COUNT], delays_s[order], strict=False)
     ]
-    print_table("The last regions.", ["Region", "Finished, p99", *REGION_HEADER], rows)
+    print_table("The last regions.", ["Region", "Mean delay, s", *REGION_HEADER], rows)
     print_machines(machines)
     counts = np.zeros((end_s, scenario.detector_count), np.int32)
     # The check needs only which readings exist, and the traffic would take minutes to draw.
