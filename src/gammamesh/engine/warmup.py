@@ -2,6 +2,8 @@
 
 import numpy as np
 
+from gammamesh.engine.contrast import Contrast
+from gammamesh.engine.counters.signatures import compute_repeat_nats
 from gammamesh.engine.course import Course
 from gammamesh.engine.monitor import RegionMonitor, calibrate_region
 from gammamesh.engine.pairs import _integrate_pairs
@@ -36,7 +38,14 @@ def compile_kernels() -> None:
     _find_best_pair(np.ones(1), np.eye(1), np.ones((1, 0)), np.ones(1))  # only a revision does
     _score_blocks(np.zeros((1, 1)))  # only the long-term comparison reaches these
     _decode_pulses(np.zeros(1))
+    compute_repeat_nats(30.0, 1)  # a cached kernel holds its callees, but Python also calls these
+    _compile_projection_kernel(monitor.review)
     _compile_path_kernels(monitor.review)
+
+
+def _compile_projection_kernel(review: SecondReview) -> None:
+    contrast = Contrast(review.tables.field, review.history.fit(review.time_s + 1, is_fine=True), 0)
+    review.tables.cells.measure_excesses(contrast.marginalize_likeliest())
 
 
 def _compile_path_kernels(review: SecondReview) -> None:
