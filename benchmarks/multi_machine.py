@@ -14,12 +14,15 @@ same run. It writes DIR/results. Merge those directories, and pass them to `benc
 import itertools
 import json
 import lzma
+import multiprocessing
 import os
 import random
 import shutil
 import threading
+import time
 import timeit
 from collections import Counter
+from concurrent.futures import ProcessPoolExecutor
 from contextlib import ExitStack, suppress
 from pathlib import Path
 from typing import Annotated
@@ -29,11 +32,12 @@ import psutil
 import typer
 
 from benchmarks.capture import capture_ports, summarize_capture
+from benchmarks.desk_readers import measure_consoles
 from benchmarks.measurement import list_log_exceptions, measure_cpu, measure_memory, subtract_cpu
 from benchmarks.traces import write_traces
-from benchmarks.workload import WARM_UP_S, Load, build_load, summarize_ages
+from benchmarks.workload import WARM_UP_S, Load, build_load, summarize_ages, summarize_values
 from gammamesh.desk.client import DeskClient, DeskError
-from gammamesh.desk.credentials import CONTACT_FILE_NAME, CREDENTIALS_FILE_NAME
+from gammamesh.desk.credentials import CONTACT_FILE_NAME, CREDENTIALS_FILE_NAME, DeskContact
 from gammamesh.importers.config_file import read_config
 from gammamesh.importers.site_file import write_site
 from gammamesh.planning.deployment.plan_files import get_plan_path, read_process_plan, write_record
@@ -137,12 +141,16 @@ def prepare_machine(
     os.sync()
 
 
+def read_contact(record: ProcessRecord) -> DeskContact:
+    return read_json(Path(record.data_directory) / CONTACT_FILE_NAME, DeskContact)
+
+
 class DeskFollower:
     """Records in the background what a client of the desk `record` gets, and when."""
 
     def __init__(self, record: ProcessRecord, clock: SiteClock) -> None:
-        contact = json.loads((Path(record.data_directory) / CONTACT_FILE_NAME).read_text())
-        self._client = DeskClient(contact["url"], contact["viewer_token"])
+        contact = read_contact(record)
+        self._client = DeskClient(contact.url, contact.viewer_token)
         self._clock = clock
         self._decisions: list[dict] = []
         self._statuses: list[dict] = []
@@ -206,6 +214,7 @@ def run_machine(
     core_share: Annotated[float | None, typer.Option(help="Each node's CPU limit.")] = None,
     capture_s: Annotated[int, typer.Option(help="Capture the links for the last seconds.")] = 0,
     drain_s: Annotated[int, typer.Option(help="How long to run after the last count.")] = 15,
+    consoles: Annotated[int, typer.Option(help="They poll the second desk, without TLS.")] = 0,
     secrets: Annotated[Path | None, typer.Option(help="See multi_machine_history.")] = None,
     listen_host: Annotated[str, typer.Option(help="For a desk's HTTPS.")] = "127.0.0.1",
 ) -> None:
@@ -233,8 +242,18 @@ def run_machine(
             stack.enter_context(limit_cpu(nodes, core_share * speed, MAX_CREDIT_S))
         clock.sleep_until(scenario.calibration_s + WARM_UP_S)
         followers = [DeskFollower(record, clock) for record in records if record.name == "desk-0"]
+        pool = stack.enter_context(ProcessPoolExecutor(1, multiprocessing.get_context("spawn")))
+        duration_s = clock.convert_site_time(scenario.duration_s) - time.time()
+        polls = [
+            pool.submit(measure_consoles, read_contact(record), consoles, duration_s)
+            for record in records
+            if consoles and record.name == "desk-1"
+        ]
         result |= measure_steady_state(records, clock, scenario.duration_s, capture_s, capture_path)
         clock.sleep_until(scenario.duration_s + drain_s)
+        for poll in polls:
+            error = poll.exception()
+            result["console_delay_ms"] = repr(error) if error else summarize_values(poll.result())
         result["exit_statuses"] = group.reap_processes()
     for follower in followers:
         follower.write_results(results)

@@ -345,6 +345,8 @@ def print_report(directory: Path) -> None:
     counts[start_s:] = world.draw_counts(start_s, end_s - start_s)
     result = score_decisions(decisions, scenario, counts, load.traffic)
     for machine in machines.values():
+        if "console_delay_ms" in machine:
+            result["console_delay_ms"] = machine["console_delay_ms"]
         result["errors"] += machine["exceptions"]
         result["errors"] += [f"{name} has ended" for name in machine["exit_statuses"]]
         if not machine.get("capture", {}).get("is_within_budget", True):
