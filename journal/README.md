@@ -112,6 +112,7 @@ the [manual](../README.md#documentation) has the current ones. Files named `bug-
 - [Scale and region size](scale.md)
 - [Where the main job's time goes](time-table.md)
 - [The engine's CPU time](engine-cpu.md)
+- [The CPU time of the scene and of the paths](scene-cpu.md)
 - [CPU of the node and detector processes](node-cpu.md)
 - [Memory and start-up of node processes](node-memory.md)
 - [Compiling the kernels on all cores](parallel-compilation.md)

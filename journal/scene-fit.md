@@ -85,6 +85,35 @@ A wrong guess: one solver with dense Jacobians would also fit paths. It was buil
 bins, where information of bins x bins x slots is too slow, so [paths](moving-sources.md) are a block with its own steps. They share the flux
 model and the priors, and reach this fit as a mean and a variance.
 
+## Masked sources
+
+On 281 tuning seeds of `interacting` from 5001000, 30 of 468 threats were missed. Each was traced, with a fit that started from the truth beside it.
+
+GATE
+
+Twelve of the 14 misses in the same second as a strong source are not decidable. Against a scatter of 10% in the strong one's rates, and with its position and
+shielding known, they have a z of 0.2 to 5.1. They are 2.6% of all threats. The other causes:
+
+| Cause | Now |
+|---|---|
+| After a calibration source had left, the scene held the next one by 3 to 15 nats, and never added it. The removal was doubtful by its first counts. | A removal that leads a shadow by 15 nats is certain. |
+| The check of high counters added the removed source to levels that already held it, so the scene was not trusted. | It takes the excess relative to the first bin. |
+| A source that was 10 to 20 s from another's change left no peak, because that one's level had taken it. | The highest rise beside each source within 60 s is marginalized too. |
+| Two sources 66 m apart were one with a lobe. The grid of the mixtures preferred three or four parts. | An uneven source is also tried as two halves. |
+| A vehicle shaded a detector of a strong source, and its end passed for an arrival once the history had stored that page. | The history drops such seconds while a source stands, as it did in rain. |
+| After 10 minutes the raw counts expire and the history had merged the bin of the arrival. A source was then merged away, or moved to a bin's edge, which left ghosts. | Bins with a source's step merge last, the bin that holds a step is discounted, and a source that cannot be dated keeps its key and its time. |
+| A review's single step overshot, so each later review repeated it. Scenes stayed up to 10 nats from their optimum. | A step that loses is followed by a shorter one. |
+| After a calibration source moved by 50 m, the change test saw a move of the new track. | The scene refutes a change that gains under 10 nats. |
+| The grid of a faint source's posterior left out its shielding, so a mirror image was excluded too soon. | The dipole counts as scatter. |
+
+What failed:
+
+- A flicker of 0.002 s in place of 0.01, since vehicles are dropped now. It found one more source, and gave two more ghosts and an exchange of ids. A shadow at an arrival has no flank to be found by.
+- Dropping shadows from every bin that the scene splits. A removal and an arrival 17 s later are a dip too. Only the slots at which the history has dropped seconds are treated so.
+- A flat margin of 1.5 nats. Ghosts were added with 0 to 3.7 nats, but so were real sources, and two of those were lost. The margin now grows over the first minute.
+- Lowering the cost of a group to the classifier's. One of eight real sources then stayed a group.
+- Trusting every removal. A ramp only approximates a slow one, and two sources of 16 cps made up the difference. No source is added there, or in a beam's wedge.
+
 ## Rain and shared faults
 
 The scene did not take over the rivals of a lone source. It has a veto on [ends in rain](source-absence.md#the-scene-as-a-second-opinion), and marks the alarms that a fault fits better.
@@ -98,6 +127,7 @@ and `absence` stay. Replacing the classifier's alarm test was not attempted.
 * Stacks and removals are still labelled once, outside the scene. Where the scene ran, it resolved a source that grew under a stack as a ramp and a shadow, by 30 nats.
   But it rests among obstructions, and loses a shadow once the verified time has passed its arrival.
 * A detector's scatter is normal in the fit and skewed in truth. A lognormal term would allow lower thresholds beside uneven sources.
-* Beyond revisions, the profile is flat: a fit of two components takes about 1 ms, most of it in small NumPy calls.
+* [The CPU time](scene-cpu.md) is still above that of 0.4.0.
+* The scene does not run for a rise that the classifier leaves undecided, as when a faint calibration source moves by a spacing (`interacting` 5001036).
 * A source from before the verified time is background, so the scene only reports its rises.
 * A faint source after the removal of one from the calibration is added only if that removal is certain.

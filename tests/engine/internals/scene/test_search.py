@@ -1,11 +1,12 @@
 """The search for a scene: what it finds from nothing, its bounds, and its stored form."""
 
+import contextvars
 import math
 
 import numpy as np
 import pytest
 
-from gammamesh.engine import Geometry
+from gammamesh.engine import BACKLOG_READER, Geometry
 from gammamesh.engine.scene import search
 from gammamesh.engine.scene.components import build_source
 from gammamesh.engine.scene.estimates import estimate_source
@@ -51,6 +52,16 @@ def test_no_move_starts_after_the_limit_of_fits(monkeypatch):
     for point in (80, 80), (300, 90), (200, 300):
         site.add_source(point, 20.0, ONSET_S)
     assert len(search_scene(build_window(site))) == 1
+
+
+def test_an_engine_that_is_behind_finds_all_sources_and_revises_only_one():
+    site, context = SyntheticSite(200), contextvars.copy_context()
+    for point in (80, 80), (300, 90), (200, 300):
+        site.add_source(point, 20.0, ONSET_S)
+    context.run(BACKLOG_READER.set, lambda: 10.0)
+    scene = context.run(search_scene, build_window(site))
+    assert sorted(source.due_s > 0 for source in scene) == [False, False, True]
+    assert all(source.due_s > 0 for source in search_scene(build_window(site)))
 
 
 @pytest.mark.parametrize("scatter_sd", [0.1, 0.2, 0.3])
