@@ -28,6 +28,10 @@ AGE_MARGIN_NATS, AGE_MARGIN_S = 1.5, 60
 tests it again, so the misfit of another source crosses 0 sooner or later. One that no
 other overlaps needs it at once, because the classifier can see it too."""
 
+SKEW_NATS_PER_SD = 25.0
+"""[physics] The fit takes a source's scatter as normal, and it is lognormal. At the threshold, that
+overstates a rise by this much more for each unit of scatter above the typical one."""
+
 MIN_STRENGTH_SHARE = 0.5
 """[tuned] Of a target source. A weaker one may be the misfit of another, so it stays a suspect."""
 
@@ -69,6 +73,7 @@ class Confirmation:
         margin_nats = thresholds.get_alarm(age_s, is_wet=bool(is_wet)) - thresholds.alarm
         is_early = age_s < AGE_MARGIN_S and self.is_overlapped(fit, source)
         margin_nats += AGE_MARGIN_NATS * (age_s / AGE_MARGIN_S if is_early else 1)
+        margin_nats += _compute_skew_nats(fit, source)
         margin_nats += HYSTERESIS_NATS * (len(source.changes) > 1)
         margin_nats += HYSTERESIS_NATS * (source.due_s <= axis.end_s)
         if source.due_s == 0 or source.margin_nats < margin_nats or age_s < MIN_AGE_S:
@@ -201,6 +206,18 @@ class Confirmation:
         points += [(report.x_m, report.y_m) for report in reports if report.is_moving]
         reach_m = PASSAGE_SPACINGS * self._geometry.spacing_m
         return any(math.dist(point, source.point) < reach_m for point in points)
+
+
+def _compute_skew_nats(fit: SceneFit, source: Component) -> float:
+    """Return the further margin of `source` in the scatter of one with the same arrival."""
+    (rates_cps, slots), nats = _compute_peak(fit, source), 0.0
+    for other, posterior in zip(fit.scene, fit.posteriors, strict=True):
+        if other.is_active_source and other is not source and other.changes == source.changes:
+            other_cps = math.exp(other.log_levels[-1]) * posterior.linearization.rates_cps[slots]
+            surplus_sd = other.scatter_sd - fit.window.priors[Kind.SOURCE].scatter_sd
+            share = min(other_cps.sum() / rates_cps[slots].sum(), 1)
+            nats = max(nats, SKEW_NATS_PER_SD * surplus_sd * share)
+    return nats
 
 
 def _compute_peak(fit: SceneFit, source: Component) -> tuple[Floats, Indexes]:
