@@ -110,6 +110,23 @@ The commonest late alarm is a source beside one detector, which ties with a faul
 should, and gain about 1 nat in 20 s beside a mover of 60 cps or more, because the mover's scatter can explain what the other detectors see. The guess that the subtraction
 absorbed this evidence was wrong: the joint fit has no more of it.
 
+## Parked cargo hid more than the walker did
+
+In the case of a target source between parked cargo and a walking patient, 26 of 36 alarmed in time, against 34 without them. I had blamed the patient. On the same
+counts with each neighbor added alone, the source's log likelihood ratio after 60 s was 65 nats without either, 62 with the patient, and 40 with both.
+
+The path gave the parked source's excess to 15%, but the next refinement replaced that by the prior of a new source: 50%, plus the measured misfit, which held the target's own
+counts. The prior from the path is now kept while the estimate stays within a quarter spacing. On 16 sites the ratio rose from 39 to 50 nats at 15%, and 47 at 25%, against 58 alone. It is
+20% now, and only for sources under 40 cps: one of 16 sites with a two-lobed source of 385 cps got a ghost. A vague onset that included the time of parking also counted as that source's own arrival, and no longer does. The case then had 29 of 36.
+
+## Paths are fitted in pairs
+
+A joint fit's time grows with the cube of its paths, and one turn refitted all of them. Three movers took seconds of one review. Now only two within 3 spacings share a fit, the others are
+subtracted, and no step is tried where the paths add under 0.1 cps. On the two busiest regions of the tuning seeds, the fits took 21 s instead of 40 s, and the engine 79 s instead of 98 s.
+On 10 seeds of the port both versions had 66 of 80 threats in time. Fitting a path without a likely step every 16 s, not 8, saved no fits, and was not kept.
+
+What is left there, of 71 s: path fits 17 s (8 Gauss-Newton steps of 3 ms for each search), the standing scene 18 s, the classifier 12 s, the smoother 6 s, and the straight paths 5 s.
+
 ## Still open
 
 - **A standing source was taken as moving after an outage** on 2 of the seeds 0 to 7 of `tests/region/test_adopted_incident.py` (0.4.0: none). On seed 3 the

@@ -319,8 +319,7 @@ class MoverTracker:
         rest_s = max(first_s + BRAKING_S, self._state.edges_s.item(0) + 1)
         excess_cps, variances = self._paths.rest_path(track, fit, rest_s)
         self._settle(track, rest_s)
-        change = self._state.changes[track.change_id]
-        change.excess, change.variance, track.signal = excess_cps, variances, excess_cps
+        self._tracker.changes.set_rest_prior(track, excess_cps, variances)
 
     def _locate_moving(
         self, track: Track, course: Course, span: Span, nats: float, fit: Fit

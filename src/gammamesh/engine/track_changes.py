@@ -1,5 +1,7 @@
 """Records in the background model where each source has stood, and where it has passed."""
 
+import math
+
 import numpy as np
 
 from gammamesh.engine.arrays import Floats, Point, Span
@@ -7,6 +9,7 @@ from gammamesh.engine.changes import Change, ChangeKind, build_transient
 from gammamesh.engine.fit import Estimate, Locator, Measurement
 from gammamesh.engine.geometry import Geometry
 from gammamesh.engine.history import History
+from gammamesh.engine.scene.path_departure import REST_SPACINGS
 from gammamesh.engine.source_prior import (
     MAX_LOG_SD,
     PRIOR_SCATTER_SD,
@@ -14,6 +17,9 @@ from gammamesh.engine.source_prior import (
 )
 from gammamesh.engine.state import EngineState
 from gammamesh.engine.track import Track
+
+MAX_REST_CPS = 40.0
+"""[tuned] A stronger source needs the wide prior, or the lobes of its shielding become sources."""
 
 
 def assume_estimate(geometry: Geometry, point: Point, strength_cps: float) -> Estimate:
@@ -38,6 +44,7 @@ class TrackChanges:
         self._locator = locator
         self.fading: set[Track] = set()
         self.joint_signals: dict[Change, Floats] = {}
+        self._rest_priors: dict[Change, Estimate] = {}
 
     def end_change(self, track: Track, span: Span) -> Span:
         """End the standing excess of `track`, if any. Return the part of `span` in which it did."""
@@ -74,9 +81,34 @@ class TrackChanges:
         change = build_transient(track.estimate.point, track.signal, (first_s - 1, first_s))
         change.end, track.change_id = None, self._state.add_change(change)
 
+    def set_rest_prior(self, track: Track, excess_cps: Floats, variances: Floats) -> None:
+        """Give the change of a `track` that has parked the excess that its path has measured.
+
+        It is kept, because a refit's prior is twice as wide and would absorb a source beside it.
+        """
+        changes = self._state.changes
+        change = changes[track.change_id]
+        change.excess, change.variance, track.signal = excess_cps, variances, excess_cps
+        self._rest_priors = {c: e for c, e in self._rest_priors.items() if c in changes.values()}
+        if track.estimate.strength_cps < MAX_REST_CPS:
+            self._rest_priors[change] = track.estimate
+
+    def keeps_rest_prior(self, track: Track, change: Change) -> bool:
+        """Return whether `track` still has about the estimate with which it parked."""
+        if (parked := self._rest_priors.get(change)) is None:
+            return False
+        distance_m = math.dist(parked.point, track.estimate.point)
+        log_ratio = abs(math.log(parked.strength_cps / track.estimate.strength_cps))
+        if distance_m > REST_SPACINGS * self._geometry.spacing_m or log_ratio > MAX_LOG_SD:
+            del self._rest_priors[change]
+        return change in self._rest_priors
+
     def fit_change(
         self, track: Track, change: Change, steps: Floats | None, window: Measurement | None
     ) -> None:
+        if self.keeps_rest_prior(track, change):
+            track.signal = change.excess
+            return
         change.excess, variance, track.signal = compute_prior(
             self._geometry, self._locator, track.estimate, steps, window
         )
@@ -92,6 +124,7 @@ class TrackChanges:
         Far from a source, the inverse-square law errs by the same factor at many detectors. The
         background model's errors are independent, so it would take that for rain or a weakening.
         """
-        if (signal := self.joint_signals.get(change)) is not None:
+        signal = self.joint_signals.get(change)
+        if signal is not None and not self.keeps_rest_prior(track, change):
             change.variance = np.maximum(change.variance, (PRIOR_SCATTER_SD * signal) ** 2)
             change.excess = track.signal = signal

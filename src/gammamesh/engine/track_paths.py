@@ -39,7 +39,7 @@ JOINT_SPACINGS, MAX_GROUP_SIZE = 3.0, 2
 MAX_REPORT_AGE_S = 24
 """[spec] A source that has moved is reported again sooner."""
 
-REST_SD = 0.15
+REST_SD = 0.2
 """[tuned] Of the excess of a source that has parked, relative to what its path predicts."""
 
 FIT_PERIOD_S = 8

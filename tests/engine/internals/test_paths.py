@@ -1,4 +1,4 @@
-"""A path's derivatives, and the sums of its passages, against direct computations."""
+"""A path's derivatives, the sums of its passages, and the prior that it leaves on parking."""
 
 import numpy as np
 import pytest
@@ -12,7 +12,8 @@ from gammamesh.engine.scene.detectors import Background, Detectors
 from gammamesh.engine.scene.path import build_moving_path
 from gammamesh.engine.scene.priors import Prior
 from gammamesh.engine.state import build_empty_state
-from tests.engine.synthetic import CONFIG, build_layout
+from tests.engine.builders.backfill import add_passing_source
+from tests.engine.synthetic import CONFIG, START_S, SyntheticSite, build_layout
 
 GEOMETRY = Geometry(build_layout(5), CONFIG)
 LEVELS_CPS = np.full(GEOMETRY.slot_count, 30.0)
@@ -58,3 +59,14 @@ def test_a_passage_is_exact_in_whole_pages_and_masks_a_part_once_its_seconds_are
     assert predict(passages, [60, 70, 100])[:, 1] == pytest.approx(expected)
     assert predict(restored, [32, 128]) == pytest.approx(predict(passages, [32, 128]))
     assert (predict(restored, [60, 70, 100])[1] > change.excess**2).all()
+
+
+def test_a_parked_source_keeps_the_narrow_prior_that_its_path_has_measured():
+    """A refit's prior has 50%, which absorbs a third of the evidence of a source beside it."""
+    site = SyntheticSite(150)
+    add_passing_source(site, (270, 45), (0, 5), 20, START_S + 10, 30)
+    site.add_source((270, 195), 20, START_S + 40)
+    state = site.replay()[0].review.history.state
+    (track,) = state.tracks
+    change = state.changes[track.change_id]
+    assert np.median(np.sqrt(change.variance) / change.excess) < 0.3
