@@ -221,8 +221,13 @@ class Reconciler:
     def _find_further_source(
         self, result: SceneFit, known: Component, span: Span
     ) -> Component | None:
-        """It is not `known` on its way: that one is still there, or unlike it."""
-        if known.changed_s >= (first_s := span[0] - SIMULTANEOUS_S):
+        """It is not `known` on its way: that one is still there, or unlike it.
+
+        A source that drives in from beyond the detectors fits as one that stays there, and another.
+        """
+        is_new = known.changed_s > span[0] - SETTLING_S
+        is_entering = is_new and not self._confirmation.is_among_detectors(result, known)
+        if known.changed_s >= (first_s := span[0] - SIMULTANEOUS_S) or is_entering:
             return None
         is_present = measure_presence(result, known, span[1]) >= PARAMETERS.exclusion_nats
         for source in result.scene:
