@@ -74,7 +74,8 @@ class Forwarder:
         fresh = budget.take_fresh(time_s, FRESH_LINK_FRACTION)
         data = self._encoder.encode(Forward(time_s, fresh, budget.pending.take_floors(time_s)))
         budget.record_size(len(data), fresh.shape[1])
-        radio.send(leader, messages.FORWARD + data, Priority.FRESH, now, reliable=True)
+        # The leader's entry waits for this, so it goes before the halo.
+        radio.send(leader, messages.FORWARD + data, Priority.CONTROL, now, reliable=True)
         if budget.pending.has_backfill and backlog_bytes == 0:
             backfill = budget.take_backfill(time_s, BACKFILL_LINK_FRACTION, fresh)
             if backfill.size:

@@ -8,6 +8,7 @@ import pytest
 from gammamesh.model.address import get_replica_address, is_detector
 from gammamesh.model.reading import LOG_START
 from gammamesh.protocol.mesh import recorder
+from gammamesh.protocol.mesh.ack_queue import AckQueue
 from tests.protocol.mesh.region import (
     DEFAULT,
     HARSH,
@@ -371,3 +372,25 @@ def test_an_outage_of_all_replicas_leaves_most_routes_in_place():
         region.run_for(1)
         assert len(region.list_rerouted()) < 25
     assert not region.list_unrouted()
+
+
+def test_a_detector_whose_entry_is_lost_unnoticed_asks_for_it():
+    """A relay that drops an entry leaves no trace, and the slot's next turn is 15 s later."""
+    region = start_region(GRID, LOSSLESS)
+    slot = next(key for key, plan in region.detector_plans.items() if plan.depth == 2)
+    downlink, dropped = region.detectors[region.detector_plans[slot].parents[0]]._downlink, []
+
+    class LossyQueue(AckQueue):
+        def add_entry(self, slot_ack, now):
+            if slot_ack.slot == slot and not dropped:
+                dropped.append(now)
+            else:
+                super().add_entry(slot_ack, now)
+
+    region.run_for(20)
+    downlink._queue, unacknowledged_counts = LossyQueue(), []
+    for _ in range(45):
+        region.run_for(1)
+        unacknowledged_counts.append(region.detectors[slot].unacknowledged_count)
+    assert dropped
+    assert max(unacknowledged_counts) < 25

@@ -12,12 +12,20 @@ from gammamesh.planning.topology.geometry import get_points
 from gammamesh.planning.topology.network import list_active_specs
 from gammamesh.planning.topology.regions import plan_regions
 from gammamesh.protocol.codec.mesh_control import Ack
-from gammamesh.protocol.codec.mesh_uplink import Batch, decode_batch, encode_batch
+from gammamesh.protocol.codec.mesh_uplink import QUERY, Batch, decode_batch, encode_batch
+from gammamesh.protocol.link.port import Priority
 from gammamesh.protocol.mesh.queues import ReadingQueue
 from gammamesh.protocol.mesh.router import Router
 from tests.planning.sites import build_lattice, build_site
-from tests.protocol.mesh.region import HARSH, Region, both_placements, plan_points, plan_region
-from tests.protocol.mesh.test_faults import FENCE, start_region
+from tests.protocol.mesh.region import (
+    HARSH,
+    LOSSLESS,
+    Region,
+    both_placements,
+    plan_points,
+    plan_region,
+)
+from tests.protocol.mesh.test_faults import FENCE, SMALL, start_region
 
 DOUBLE_FENCE = (50, 2, 39.0)
 
@@ -97,3 +105,14 @@ def test_a_busy_route_is_left_for_an_idle_or_shorter_one_and_never_the_reverse(
     offer = Ack(32, 32, offered_hop_count, True, is_offer_busy, LOG_START, [])
     router.handle_ack(plan.parents[2], offer, 2.0)
     assert router.parent == plan.parents[2 if is_taken else 1]
+
+
+def test_heads_stay_with_a_replica_whose_other_traffic_fills_its_transmitter():
+    region = start_region(SMALL, LOSSLESS, is_spread=True)
+    radio = region.replicas[0].radio
+    peer = min(radio.link_keys)
+    for _ in range(30):
+        radio.send(peer, bytes([QUERY]) * 200, Priority.FRESH, region.now)
+        region.host.wake(region.replicas[0], region.now)
+        region.run_for(1)
+        assert not region.list_rerouted()

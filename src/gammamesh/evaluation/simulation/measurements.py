@@ -22,9 +22,11 @@ SITE_COUNT = 4
 WARM_UP_S = 30
 
 
-def start_cluster(seed: int, detector_count: int = 100, loss_fraction: float = 0.02) -> Cluster:
+def start_cluster(
+    seed: int, detector_count: int = 100, loss_fraction: float = 0.02, *, spread_nodes: bool = False
+) -> Cluster:
     """Return a warmed-up cluster of full-size regions, at a random phase of the second."""
-    spec = SiteSpec(detector_count, seed=100 + seed % SITE_COUNT)
+    spec = SiteSpec(detector_count, seed=100 + seed % SITE_COUNT, spread_nodes=spread_nodes)
     cluster = Cluster(spec, seed, RadioConfig(loss_fraction=loss_fraction))
     cluster.run_for(WARM_UP_S + 3 * Random(f"phase {seed}").random())
     return cluster

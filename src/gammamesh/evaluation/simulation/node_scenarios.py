@@ -14,9 +14,10 @@ from gammamesh.model.decision import Reason, Verdict
 STRONG_SOURCE_CPS = 20.0
 
 
-def run_steady_state(seed: int, loss_fraction: float) -> Samples:
+def run_steady_state(seed: int, loss_fraction: float, spread_nodes: bool = False) -> Samples:
     """Ten minutes without faults."""
-    cluster, duration_s = start_cluster(seed, loss_fraction=loss_fraction), 600
+    cluster = start_cluster(seed, loss_fraction=loss_fraction, spread_nodes=spread_nodes)
+    duration_s = 600
     record, start_s = cluster.checker.regions[0], cluster.time_s
     first_index = len(record.entries) - 1
     leader = measure.wait_for_leader(cluster)

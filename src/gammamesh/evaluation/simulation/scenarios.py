@@ -14,6 +14,8 @@ from gammamesh.evaluation.simulation.measurements import Samples
 SCENARIOS: dict[str, Callable[[int], Samples]] = {
     "steady": partial(nodes.run_steady_state, loss_fraction=0.02),
     "steady-lossy": partial(nodes.run_steady_state, loss_fraction=0.1),
+    "steady-spread": partial(nodes.run_steady_state, loss_fraction=0.02, spread_nodes=True),
+    "steady-spread-lossy": partial(nodes.run_steady_state, loss_fraction=0.1, spread_nodes=True),
     "radio-load": radio.run_radio_load,
     "radio-load-lossy": radio.run_lossy_radio_load,
     "outage-backfill": radio.run_outage_backfill,

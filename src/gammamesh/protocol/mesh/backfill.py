@@ -79,6 +79,10 @@ class BackfillScheduler:
     def await_first_run(self, slot: int, now: float) -> None:
         self._slots[slot].first_run_due_at = now + FIRST_RUN_TIMEOUT_S
 
+    def record_run(self, slot: int, first_s: int, last_s: int, now: float) -> None:
+        self._slots[slot].first_run_due_at = -math.inf
+        self.record_answer(slot, first_s, last_s, now)
+
     def record_answer(self, slot: int, first_s: int, last_s: int, now: float) -> None:
         """Note that these seconds have arrived, or were declared lost, and await their commit."""
         state = self._slots[slot]

@@ -16,7 +16,11 @@ from gammamesh.protocol.codec.mesh_control import (
 )
 from gammamesh.protocol.link.port import FrameBuilder, Priority, Radio
 from gammamesh.protocol.mesh.ack_queue import AckQueue
-from gammamesh.protocol.mesh.ack_schedule import AckSchedule, compute_periodic_share
+from gammamesh.protocol.mesh.ack_schedule import (
+    MAX_ROUTE_DELAY_S,
+    AckSchedule,
+    compute_periodic_share,
+)
 from gammamesh.protocol.mesh.authenticator import RegionAuthenticator
 from gammamesh.protocol.mesh.backfill import COMMIT_TIMEOUT_S, BackfillScheduler
 from gammamesh.protocol.mesh.child import ChildLink
@@ -29,8 +33,8 @@ MIN_ENTRY_INTERVAL_S = 0.8
 RIDE_WAIT_S = 0.4
 MAX_ACK_BYTES = 160
 """With the intervals, it leaves the replica air time for consensus while a whole region starts."""
-MIN_REMAINDER_COUNT = 6
-"""Fewer entries than this take less than a frame's headers, and wait for the next ACK."""
+MAX_ACK_DELAY_S, MAX_LATE_ACK_BYTES = 0.3, 90
+"""An ACK that other traffic has delayed this long goes before it, with at most this size."""
 REQUEST_DELAY_S = 2
 """A request also covers the seconds that end while it is on its way to the detector."""
 HOP_RECOVERY_S = 5
@@ -131,12 +135,21 @@ class GatewayDownlink:
             peer = next(iter(self._links))
             due_at, ready_at = max(self._due_at, now), max(self._ready_at, now)
             self._radio.request_frame(peer, self._fill_frame, Priority.FRESH, due_at, ready_at)
+            self._radio.request_frame(
+                peer, self._fill_late_frame, Priority.CONTROL, due_at + MAX_ACK_DELAY_S
+            )
 
     def _schedule_frame(self, ready_at: float, due_at: float) -> None:
         self._ready_at, self._due_at = min(self._ready_at, ready_at), min(self._due_at, due_at)
 
-    def _fill_frame(self, frame: FrameBuilder, now: float) -> None:
+    def _fill_late_frame(self, frame: FrameBuilder, now: float) -> None:
+        """Heads that hear no ACK move to other replicas, which adds to the load of all."""
+        self._fill_frame(frame, now, MAX_LATE_ACK_BYTES)
+
+    def _fill_frame(self, frame: FrameBuilder, now: float, max_size: int = MAX_ACK_BYTES) -> None:
         self._requested_at = math.inf
+        for supplier in (self._fill_frame, self._fill_late_frame):
+            self._radio.cancel_request(next(iter(self._links)), supplier)
         if self.state is None:
             return
         self._ready_at = self._due_at = math.inf
@@ -162,11 +175,10 @@ class GatewayDownlink:
             )
         ]
         if addressed:
-            self._add_ack(frame, addressed, header, now)
+            self._add_ack(frame, addressed, header, max_size, now)
         if children:
             self.schedule_period()
-        held = self.queue.entries.keys()
-        if sum(len(held & link.active_slots) for link in children) >= MIN_REMAINDER_COUNT:
+        if any(self.queue.entries.keys() & link.active_slots for link in children):
             self.schedule_remainder(now)
         self.request_frame(now)
 
@@ -179,7 +191,9 @@ class GatewayDownlink:
         if lossy:
             frame.add(list(lossy), encode_nacks(list(lossy.values())))
 
-    def _add_ack(self, frame: FrameBuilder, links: list[HeadLink], header: Ack, now: float) -> None:
+    def _add_ack(
+        self, frame: FrameBuilder, links: list[HeadLink], header: Ack, max_size: int, now: float
+    ) -> None:
         peers = [link.peer for link in links]
         echoes = [
             (item.slot, item.token)
@@ -187,7 +201,7 @@ class GatewayDownlink:
             if item.slot is not None and item.token is not None
         ]
         slots = set().union(*(link.active_slots for link in links if link.is_child))
-        max_size = min(frame.get_free_bytes(peers), MAX_ACK_BYTES)
+        max_size = min(frame.get_free_bytes(peers), max_size)
         if message := self.queue.take_ack(header._replace(echoes=echoes), slots, max_size, now):
             frame.add(peers, message)
             self._sent_at = now
@@ -227,10 +241,16 @@ class GatewayDownlink:
         share = is_periodic * compute_periodic_share(slot_count)
         # A held proof is renewed, since one of an earlier commit would take 8 B more.
         proven_slots, nonces = self.queue.list_proven_slots(), dict[int, int]()
+        heads_s = {slot: ledger.get_head(slot) for slots in rosters.values() for slot in slots}
+        stale_s = max(heads_s.values(), default=0) - MAX_ROUTE_DELAY_S
         for link, slots in rosters.items():
             nonces |= dict.fromkeys(slots.intersection(proven_slots) - nonces.keys(), 0)
+            link.ack_schedule.schedule_arrivals(ledger.get_head)
             due = link.ack_schedule.take_slots(slots, header.time_correction_s, share, now)
             nonces |= {slot: nonce or nonces.get(slot, 0) for slot, nonce in due.items()}
+            for slot in due:
+                if heads_s[slot] < stale_s:
+                    link.ack_schedule.record_stale_proof(slot, time_s, now)
         missing = [
             self._list_missing(link.peer, slots, time_s, now) for link, slots in rosters.items()
         ]
@@ -239,7 +259,7 @@ class GatewayDownlink:
         for slot in nonces | requests:
             holes = ledger.get_holes(slot)
             awaited = (holes[0][0], holes[-1][1]) if holes else None
-            slot_ack = SlotAck(slot, ledger.get_head(slot), awaited, requests.get(slot, ()))
+            slot_ack = SlotAck(slot, heads_s[slot], awaited, requests.get(slot, ()))
             if slot in nonces:
                 slot_ack = self.authenticator.add_proof(slot_ack, header, nonces[slot])
             self.queue.add_entry(slot_ack, now)

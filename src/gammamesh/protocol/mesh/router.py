@@ -70,7 +70,8 @@ class Router:
         self._candidates = cycle(plan.parents)
         self._started_at = self.renewed_at = self._expires_at = self._probe_at = now
         self._search_at = now + STARTUP_PREFERENCE_S + plan.depth
-        self._first_offer_at, self._improve_at = -math.inf, math.inf
+        self._first_offer_at = self._held_until = -math.inf
+        self._improve_at = math.inf
         self._improvement_interval_s = MIN_IMPROVEMENT_INTERVAL_S
 
     def has_route(self, now: float) -> bool:
@@ -87,10 +88,14 @@ class Router:
         if peer != self.parent or not self.is_attached:
             # Without a route, the same epoch may depend on the station that has just failed.
             is_renewal |= self._is_feasible_in_epoch(peer, ack) and self.has_route(now)
+            if not is_renewal:
+                self._hold_epoch(peer, ack, now)
             if not (is_renewal and self._is_better_parent(peer, ack, now)):
                 return False
             self.parent, self.is_attached, self._improve_at = peer, True, math.inf
-            self._improvement_interval_s = MIN_IMPROVEMENT_INTERVAL_S
+            self._improvement_interval_s, self._held_until = MIN_IMPROVEMENT_INTERVAL_S, -math.inf
+        elif now < self._held_until and self.has_route(now):
+            is_renewal = False
         self.is_congested = ack.is_busy and is_detector(peer)
         self._is_parent_leader = ack.is_busy and not is_detector(peer)
         self.ack_overdue_at = now + ACK_REQUEST_S
@@ -160,7 +165,8 @@ class Router:
 
     def _extend_route(self, now: float) -> None:
         self._expires_at = self._probe_at
-        search_at = self._expires_at + SEARCH_DELAY_S
+        answer_s = SEARCH_DELAY_S if is_detector(self.parent) else REPLICA_ANSWER_S
+        search_at = self._expires_at + answer_s
         self.lost_at = search_at + LOCAL_REPAIR_S
         self._search_at = search_at if self.is_serving else min(self._search_at, now + 1)
         is_planned = self.parent == self._planned_parent and self.hop_count <= self._planned_depth
@@ -194,6 +200,16 @@ class Router:
         return ack.epoch == self.epoch and (
             ack.hop_count < self._min_hop_count or (is_planned_head and ack.hop_count == 1)
         )
+
+    def _hold_epoch(self, peer: int, ack: Ack, now: float) -> None:
+        """Skip the parent's next epoch, if the planned parent's are always a moment older.
+
+        Replicas issue epochs at their own phases, so that route could otherwise never be feasible.
+        """
+        is_candidate = peer == self._planned_parent and ack.hop_count != NO_ROUTE
+        is_allowed = self.has_route(now) and now > self._held_until + MAX_IMPROVEMENT_INTERVAL_S
+        if is_candidate and is_allowed and self._is_better_parent(peer, ack, now):
+            self._held_until, self._improve_at, self.deadline = now + DIRECT_TIMEOUT_S, now, now
 
     def _defer_offer(self, peer: int, ack: Ack, now: float) -> bool:
         """Return whether to wait for the parent, which is likely to regain its route too.
