@@ -1,6 +1,7 @@
 """A desk that has lost its database or its disk serves nothing partial as if it were whole."""
 
 import shutil
+import threading
 from pathlib import Path
 
 import pytest
@@ -21,6 +22,23 @@ def test_a_refilling_desk_does_not_deny_an_open_incident(desk, monkeypatch, is_d
     assert desk.http.get("/api/regions/0").json()["sequence"] == 1
     response = desk.http.get("/api/incidents")
     assert response.status_code == 503 or len(response.json()) == 1
+
+
+@pytest.mark.parametrize("path", ["/api/incidents", "/api/regions/0", "/api/regions/0/decisions"])
+def test_a_new_sites_first_request_waits_for_a_late_first_quorum(create_desk, monkeypatch, path):
+    monkeypatch.setattr("gammamesh.desk.mirror.statuses.START_WAIT_S", 0.001)
+    monkeypatch.setattr("gammamesh.desk.mirror.statuses.FIRST_CONTACT_WAIT_FACTOR", 1e6)
+    desk = create_desk().start(lost_regions=[0])
+    threading.Timer(0.5, desk.link.lost_regions.clear).start()
+    assert desk.http.get(path).status_code == 200
+
+
+def test_an_alarm_is_listed_without_waiting_for_an_unheard_region(create_desk, monkeypatch):
+    monkeypatch.setattr("gammamesh.desk.mirror.statuses.START_WAIT_S", 0.001)
+    monkeypatch.setattr("gammamesh.desk.mirror.statuses.FIRST_CONTACT_WAIT_FACTOR", 1e6)
+    desk = create_desk().start(lost_regions=[1])
+    threading.Timer(0.5, desk.deliver, [build_decision(0, 1, build_source("0-1"))]).start()
+    assert list_ids(desk) == ["0-1"]
 
 
 @pytest.fixture

@@ -74,7 +74,9 @@ async def select_incidents(
     desk: Desk, search: Search, include_closed: bool, limit: int | None = None
 ) -> list[Incident]:
     """Return the newest `limit` incidents that `search` selects, oldest first."""
-    await desk.statuses.wait_for_start(range(len(desk.plan.layouts)))
+    regions = range(len(desk.plan.layouts))
+    await desk.statuses.wait_for_start(regions)
+    await desk.statuses.wait_for_sequences(regions, lambda: desk.incidents.open_incidents)
     if not desk.incidents.open_incidents:
         await desk.statuses.wait_for_first_fetch()
     incidents = list(desk.incidents.open_incidents.values())

@@ -36,6 +36,7 @@ def parse_cursor(desk: Desk, text: str) -> Cursor:
 async def check_sequence(desk: Desk, region: int, after: int) -> None:
     check_region(desk, region)
     await desk.statuses.wait_for_start([region])
+    await desk.statuses.wait_for_sequences([region])
     if (sequence := int(desk.mirror.sequences[region])) < after:
         message = f"this desk is at sequence {sequence} of region {region}, behind {after}"
         raise HTTPException(503, message, RETRY_HEADERS)

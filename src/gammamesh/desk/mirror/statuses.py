@@ -5,7 +5,7 @@ import functools
 import itertools
 import math
 import time
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, field
 from typing import Any
 
@@ -37,6 +37,8 @@ from gammamesh.runtime.clock import SiteClock
 
 SNAPSHOT_LIFETIME_S = 0.2
 START_WAIT_S = 10.0
+FIRST_CONTACT_WAIT_FACTOR = 2.5
+"""Times START_WAIT_S. A new site needs over 10 s for its first quorum, and clients wait 30 s."""
 START_CHECK_INTERVAL_S = 0.05
 STATES = itertools.product(Verdict, Reason, (None, *Cause), (False, True))
 STATE_CODES = {state: code for code, state in enumerate(STATES)}
@@ -212,6 +214,18 @@ class RegionStatusCache:
         """Return once no region `is_awaiting_first_fetch`, or after START_WAIT_S of wall time."""
         deadline, regions = time.monotonic() + START_WAIT_S, self._unfetched_regions
         while any(map(self.is_awaiting_first_fetch, regions)) and time.monotonic() < deadline:
+            await asyncio.sleep(START_CHECK_INTERVAL_S)
+
+    async def wait_for_sequences(
+        self, regions: Sequence[int], has_answer: Callable[[], object] = bool
+    ) -> None:
+        """Soon after the start, wait until `has_answer`, or no sequence of `regions` is unknown."""
+        deadline = self._started_at + FIRST_CONTACT_WAIT_FACTOR * START_WAIT_S
+        while (
+            self._clock.get_now() < deadline
+            and not has_answer()
+            and any(map(self.is_sequence_unknown, regions))
+        ):
             await asyncio.sleep(START_CHECK_INTERVAL_S)
 
     def is_refetching(self, regions: Iterable[int]) -> bool:
