@@ -51,7 +51,10 @@ def test_a_source_that_is_wrongly_ended_is_an_item():
     change.end = ONSET_S + 700, ONSET_S + 701
     last = monitor.advance(ONSET_S + 1040)[-1]
     assert last.verdict is Verdict.UNDECIDED
-    assert [math.dist((item.x_m, item.y_m), point) < 1 for item in last.unverified] == [True]
+    items = monitor.review.assessment.items
+    assert [math.dist((item.x_m, item.y_m), point) < 1 for item in items] == [True]
+    # A suspicion may have been published just before, and the next update waits for its interval.
+    assert [last, *monitor.advance(ONSET_S + 1040 + 64)][-1].unverified == tuple(items)
 
 
 def test_a_quarantine_does_not_move_the_suspicion_of_a_source():
