@@ -131,6 +131,8 @@ class TrackPaths:
             strength_cps=track.estimate.strength_cps,
         )
         plans = [self._plan_path(track, item, fit, changes) for item in (resting, course)]
+        if any(path.first_s >= end_s for path, _ in plans):
+            return None  # a restored state has passages that end after `fit`
         anchor = resting._replace(sd_m=geometry.spacing_m, time_s=span[0])
         starts = [replace(path, end_s=end_s, anchor=anchor) for path, _ in plans]
         courses = self.list_courses(end_s) | {track: resting}

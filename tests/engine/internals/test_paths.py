@@ -12,6 +12,8 @@ from gammamesh.engine.scene.detectors import Background, Detectors
 from gammamesh.engine.scene.path import build_moving_path
 from gammamesh.engine.scene.priors import Prior
 from gammamesh.engine.state import build_empty_state
+from gammamesh.engine.track_changes import TrackChanges
+from gammamesh.engine.track_paths import TrackPaths
 from tests.engine.builders.backfill import add_passing_source
 from tests.engine.synthetic import CONFIG, START_S, SyntheticSite, build_layout
 
@@ -70,3 +72,19 @@ def test_a_parked_source_keeps_the_narrow_prior_that_its_path_has_measured():
     (track,) = state.tracks
     change = state.changes[track.change_id]
     assert np.median(np.sqrt(change.variance) / change.excess) < 0.3
+
+
+def test_no_departure_is_fitted_before_the_end_of_a_stored_passage():
+    """A compact state resumes at the end of a page, which can precede the end of its passages."""
+    site = SyntheticSite(64)
+    site.add_source((195, 195), 20, START_S + 10)
+    review = site.replay()[0].review
+    state, fit, history = review.history.state, review.fit, review.history
+    (track,) = state.tracks
+    passage = build_transient((195, 195), track.signal, (fit.end_s - 8, fit.end_s + 24))
+    passage.passage = np.zeros((2, len(track.signal)))
+    track.earlier_change_ids.append(state.add_change(passage))
+    changes = TrackChanges(review.geometry, state, history, review.tables.locator)
+    paths = TrackPaths(review.geometry, history, changes, review.tables.priors)
+    course = Course((200, 195), 5.0, (1.0, 0.0), 20.0, fit.end_s, fit.end_s - 20)
+    assert paths.find_departure(track, course, (fit.end_s - 20, fit.end_s - 19), fit) is None
