@@ -15,6 +15,8 @@ IDLE_S, MAX_BULK_INTERVAL_S = 0.03, 2.5
 
 It takes a whole frame. At a bulk priority the radio would cut it, and halve its rate.
 """
+MAX_UNCOMMITTED_COUNT, CONGESTED_BULK_INTERVAL_S = 2, 8.0
+"""While more entries await their commit, it starts only this often, so that reads are confirmed."""
 ROUND_OFFSETS_S = (0.95, 1.45)
 """After an entry, bulk frames end when the next one or its answer is due, and when that is late."""
 
@@ -28,7 +30,7 @@ class RaftRadio:
         self._addresses = addresses
         self._peers = [address for address in addresses if address != radio.address]
         self._reserved_position = raft.last_position
-        self._bulk_due_at = -math.inf
+        self._bulk_sent_at = -math.inf
 
     def get_deadline(self, now: float) -> float:
         """Return when the messages that wait for a busy transmitter can be sent."""
@@ -56,7 +58,7 @@ class RaftRadio:
             payload = (messages.OVERHEARD_RAFT if desks else messages.RAFT) + payload
             radio.multicast(peers + desks, payload, Priority.CONTROL, now, reliable=is_reliable)
             if delivery is Delivery.BULK:
-                self._bulk_due_at = now + MAX_BULK_INTERVAL_S
+                self._bulk_sent_at = now
                 continue
             if not raft.is_leader:
                 radio.request_frame(peers[0], _close_frame, Priority.CONTROL, now)
@@ -68,10 +70,15 @@ class RaftRadio:
 
     def _get_backlog_bytes(self, now: float, rank: int, delivery: Delivery) -> int:
         radio, peer = self._radio, self._addresses[rank]
-        is_busy = now < radio.get_busy_until(peer) + IDLE_S
-        if delivery is Delivery.BULK and is_busy and now < self._bulk_due_at:
+        if delivery is Delivery.BULK and not self._is_bulk_due(peer, now):
             return sys.maxsize
         return radio.get_backlog_bytes(peer, Priority.CONTROL)
+
+    def _is_bulk_due(self, peer: int, now: float) -> bool:
+        log, elapsed_s = self._raft.log, now - self._bulk_sent_at
+        if log.last.log_index - log.commit_index > MAX_UNCOMMITTED_COUNT:
+            return elapsed_s >= CONGESTED_BULK_INTERVAL_S
+        return elapsed_s >= MAX_BULK_INTERVAL_S or now >= self._radio.get_busy_until(peer) + IDLE_S
 
 
 def get_free_time(radio: Radio, peers: Iterable[int]) -> float:

@@ -39,6 +39,8 @@ from gammamesh.region.pending import PendingReadings
 
 MAX_DATAGRAM_BYTES = 200
 MIN_KEPT_ENTRY_COUNT = 64
+CATCH_UP_LAG_COUNT = 6
+"""A request this far behind the commit says nothing about new entries, which precede its reply."""
 DIGEST_BYTES, MIN_SAVED_BYTES = 7, 8
 MAX_REQUESTED_SHARE, SHARE_DECAY = 0.7, 1 / 8
 """Entries carry their counts while the followers together request more than this share of them.
@@ -125,10 +127,11 @@ class ReferenceSender:
             return
         log_index = expand_index_tag(index_tag, self._raft.last_position.log_index)
         if (replied_at := self._replied_at.get((rank, log_index))) is None:
-            self._requested_share += SHARE_DECAY * flags.sum() / max(len(flags), 1)
-            self._parity_bytes = min(
-                self._parity_bytes + PARITY_RISE_BYTES, parity.MAX_PARITY_BYTES
-            )
+            if not self._is_for_catch_up(log_index):
+                self._requested_share += SHARE_DECAY * flags.sum() / max(len(flags), 1)
+                self._parity_bytes = min(
+                    self._parity_bytes + PARITY_RISE_BYTES, parity.MAX_PARITY_BYTES
+                )
         elif now - self._radio.get_frame_transit_s() < replied_at:
             return  # The request left before the reply arrived.
         counts = sort_readings(self._readings.get(log_index, NO_READINGS))[1]
@@ -145,18 +148,22 @@ class ReferenceSender:
         self._replies, self._reply_deadline = {}, math.inf
         for (rank, log_index), reply in replies.items():
             peer = self._peer_addresses[rank]
+            priority = Priority.FRESH if self._is_for_catch_up(log_index) else Priority.CONTROL
             delay_s = 0.0 if log_index > self._raft.log.commit_index else REPLY_DELAY_S
             if len(reply) > MAX_DATAGRAM_BYTES:
-                radio.send(peer, reply, Priority.CONTROL, now, reliable=True)
+                radio.send(peer, reply, priority, now, reliable=True)
             else:
                 peers = list(filter(radio.has_session, self._peer_addresses.values()))
-                radio.multicast(peers, reply, Priority.CONTROL, now, delay_s=delay_s)
-            byte_count = radio.get_transmitter_backlog_bytes(peer, Priority.CONTROL)
+                radio.multicast(peers, reply, priority, now, delay_s=delay_s)
+            byte_count = radio.get_transmitter_backlog_bytes(peer, priority)
             start_at = max(radio.get_busy_until(peer), now + delay_s)
             frame_s = (byte_count + FRAME_OVERHEAD_BYTES) / radio.bytes_per_s
             if log_index in self._readings:
                 self._replied_at[rank, log_index] = start_at + frame_s
         return math.inf
+
+    def _is_for_catch_up(self, log_index: int) -> bool:
+        return log_index < self._raft.log.commit_index - CATCH_UP_LAG_COUNT
 
 
 @dataclass(slots=True)
