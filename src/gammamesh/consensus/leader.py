@@ -199,6 +199,13 @@ class Leadership:
                 free_bytes -= len(encode_message(repair))
         return messages
 
+    def has_spare_follower(self) -> bool:
+        """Return whether more followers are current than a commit needs."""
+        min_index = self._log.commit_index - limits.MAX_LAG_ENTRY_COUNT
+        streams = self.streams.values()
+        count = sum(not item.is_silent and item.match_index >= min_index for item in streams)
+        return count >= self._quorum_size
+
     def _is_needed(self, peer_rank: int, now: float) -> bool:
         """Return whether this follower is among the next that can complete a quorum."""
         ranks = [
@@ -222,7 +229,7 @@ class Leadership:
         """
         held_indexes = [self.streams[peer].held_index for peer in peer_ranks]
         held_index = max([self._log.commit_index, *held_indexes])
-        first_index, free_bytes = self.next_index, self._size_limits.datagram_bytes // 4
+        first_index, free_bytes = self.next_index, self._size_limits.datagram_bytes // 8
         # A spare follower makes a late answer likelier than a loss, and a gap hides what is held.
         if sum(not self.streams[peer].has_gap for peer in peer_ranks) != self._quorum_size - 1:
             free_bytes = 1  # Only a no-op.

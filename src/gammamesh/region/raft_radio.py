@@ -15,7 +15,7 @@ IDLE_S, MAX_BULK_INTERVAL_S = 0.03, 2.5
 
 It takes a whole frame. At a bulk priority the radio would cut it, and halve its rate.
 """
-MAX_UNCOMMITTED_COUNT, CONGESTED_BULK_INTERVAL_S = 2, 8.0
+MAX_UNCOMMITTED_COUNT, CONGESTED_BULK_INTERVAL_S = 3, 6.0
 """While more entries await their commit, it starts only this often, so that reads are confirmed."""
 ROUND_OFFSETS_S = (0.95, 1.45)
 """After an entry, bulk frames end when the next one or its answer is due, and when that is late."""

@@ -54,6 +54,8 @@ PARITY_RISE_BYTES, PARITY_FALL_BYTES, MIN_PARITY_BYTES = 2.0, 0.6, 10
 
 Less than the minimum would not replace one relay's counts, and is not sent.
 """
+NEEDED_PARITY_FALL_BYTES = 0.1
+"""Without a spare follower, each request delays a commit by a round trip, so 1 in 20 causes one."""
 COMMIT_WAIT_S, REPLY_DELAY_S = 0.1, 0.9
 """If another follower commits the entry this soon, the reply waits for the next entry's frame."""
 
@@ -114,8 +116,10 @@ class ReferenceSender:
         saved_bytes = len(data) - key_bytes - DIGEST_BYTES
         if saved_bytes < MIN_SAVED_BYTES or self._requested_share > MAX_REQUESTED_SHARE:
             return None
-        self._parity_bytes = max(self._parity_bytes - PARITY_FALL_BYTES, 0)
-        byte_count = min(int(self._parity_bytes), saved_bytes // 2)
+        has_spare = self._raft.leadership.has_spare_follower()
+        fall_bytes = PARITY_FALL_BYTES if has_spare else NEEDED_PARITY_FALL_BYTES
+        self._parity_bytes = max(self._parity_bytes - fall_bytes, 0)
+        byte_count = min(int(self._parity_bytes), saved_bytes // 2 if has_spare else saved_bytes)
         if byte_count < MIN_PARITY_BYTES or not parity.is_protectable(readings[1]):
             return b"\0" + data[:key_bytes]
         counts = sort_readings(readings)[1]
