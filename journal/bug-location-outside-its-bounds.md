@@ -6,6 +6,7 @@
   9.3 m (seed 13, 2,700 s). A source that passes within one 60 s row is one vague position.
 - **Cause:** In seed 4 two detectors show the source, and its mirror image across their line fits better, by 2 to 5 nats. Its shielding and one low
   detector favor that side. The circle holds both modes while the weaker one has 5% of the posterior ([the scene](scene-fit.md)), which it loses in the end.
-- **State:** Open, and not attempted. [Wrong first estimates](bug-wrong-estimate-becomes-final.md) are now corrected, which was not aimed at these cases.
+- **State:** [Wrong first estimates](bug-wrong-estimate-becomes-final.md) are now corrected, which was not aimed at these cases.
   At 2450122, seed 4 is unchanged. Seed 13 is corrected after 272 s, to 5.8 m against 8.0 m.
-- **Test:** Seed 4 is an expected failure in `tests/known_issues/test_open_location.py`.
+  The scene's grid now counts the source's shielding as scatter, and seed 4 ends 12 m off with a radius of 13 m. The rates above were not measured again.
+- **Test:** Seed 4 is in `tests/engine/test_mirror_image.py`.

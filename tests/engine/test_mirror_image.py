@@ -1,15 +1,12 @@
-"""Known issue: a source is far outside the 95% circle of its final estimate."""
+"""Two detectors show a shielded source, and its mirror image across their line fits better."""
 
 import json
 import math
 import subprocess
 
-import pytest
-
 from gammamesh.simulator.processes import GAMMAMESH_COMMAND
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="journal/bug-location-outside-its-bounds.md")
 def test_a_generated_source_is_within_twice_the_radius_of_its_last_estimate(tmp_path):
     options = ["--detectors", "100", "--duration-s", "5400", "--seed", "4"]
     subprocess.run([*GAMMAMESH_COMMAND, "generate", "source", tmp_path, *options], check=True)
