@@ -101,6 +101,7 @@ class TrackReviewer:
         is_withdrawn = incidents.is_withdrawn(track)
         # Late readings and the rain field revise the background while the onset is in the history.
         is_open = is_withdrawn or age_s < PARAMETERS.history_s or not tracker.is_final(track)
+        is_open |= tracker.has_grown_in_scene(track)
         if track.citation is None or (is_due and is_open):
             tracker.refine(track, fit, is_confirmation=is_withdrawn)
             known = {item: self._refined_s.get(item, 0) for item in self._state.tracks}
