@@ -236,6 +236,17 @@ def test_a_long_message_keeps_its_own_peers_order_and_silences_no_other_peer():
     assert max(later - earlier for earlier, later in pairwise(arrival_times)) < 1.4
 
 
+def test_kept_alive_peers_hear_each_long_frame_for_others():
+    network, leader, stations = connect_star(FOLLOWERS + DESKS)
+    leader.radio.keep_alive(FOLLOWERS)
+    for _ in range(5):
+        multicast(network, leader, DESKS[:1], bytes(215), Priority.CONTROL, reliable=True)
+        network.run_for(2)
+        for follower in FOLLOWERS:
+            assert stations[follower].radio.get_last_heard(LEADER) > network.now - 1
+    assert all(stations[peer].messages == [] for peer in FOLLOWERS)
+
+
 def test_a_session_takes_four_frames_and_acknowledgements_share_theirs():
     network = Network(SHARED)
     leader = network.start_station(LEADER, *range(16))

@@ -37,6 +37,7 @@ from gammamesh.protocol.codec.frame import (
     OFFER,
     PLAIN,
     PREFIX_BYTES,
+    PRIORITY_SHIFT,
     RELIABLE,
     SEGMENT_ID_MASK,
     SINGLE_BYTES,
@@ -58,12 +59,14 @@ from gammamesh.protocol.codec.frame import (
     split_sections,
 )
 from gammamesh.protocol.link.handshake import Handshake
-from gammamesh.protocol.link.queue import Item, SendQueue
+from gammamesh.protocol.link.queue import URGENT_PRIORITIES, Item, SendQueue
 from gammamesh.protocol.link.streams import PRIORITY_COUNT, Reassembler, SegmentNumbers
 
 INFINITY = math.inf
 ACK_DELAY_S = 1.2
 """Longer than the one-second period of most reverse traffic, which carries acks cheaply."""
+LONG_MESSAGE_BYTES = 150
+"""A needless retransmission of this much would delay all else, so its ack does not wait."""
 ACK_REQUEST_INTERVAL_S = 0.7
 ROUND_TRIP_S = 0.25
 """Two propagation delays of at most 50 ms, and slack for scheduling."""
@@ -389,7 +392,9 @@ class Link:
                     descriptor = int.from_bytes(data[2 * position - 2 : 2 * position])
                 data = data[2 * member_count - 2 :]
                 is_next = self._get_reassembler().add_segment(descriptor, data, messages)
-                self.ack_due_at = min(self.ack_due_at, now + ACK_DELAY_S * is_next)
+                is_urgent = descriptor >> PRIORITY_SHIFT & 3 in URGENT_PRIORITIES
+                can_wait = is_next and not (is_urgent and len(data) >= LONG_MESSAGE_BYTES)
+                self.ack_due_at = min(self.ack_due_at, now + ACK_DELAY_S * can_wait)
             elif descriptor in (FRAGMENT, LAST_FRAGMENT):
                 self._get_reassembler().add_fragment(counter, descriptor, data, messages)
             elif descriptor in (ACK + position, ACK_REQUEST) and len(data) == ACK_DATA.size:

@@ -1,6 +1,7 @@
 """Fills one frame with queued messages, cutting them into segments or fragments."""
 
 import math
+from operator import attrgetter
 
 from gammamesh.protocol.codec.frame import (
     ACK,
@@ -13,13 +14,14 @@ from gammamesh.protocol.codec.frame import (
     RELIABLE,
 )
 from gammamesh.protocol.link.contents import FrameContents, Links
-from gammamesh.protocol.link.link import ACK_DATA, ACK_DELAY_S, Link
+from gammamesh.protocol.link.link import ACK_DATA, ACK_DELAY_S, LONG_MESSAGE_BYTES, Link
 from gammamesh.protocol.link.queue import BULK_PRIORITIES, UNNUMBERED, SendQueue
 from gammamesh.protocol.link.streams import FRAGMENT_HEADER_BYTES
 
 INFINITY = math.inf
-MIN_SEGMENT_BYTES, LONG_MESSAGE_BYTES = 24, 150
+MIN_SEGMENT_BYTES = 24
 MAX_FRAGMENT_DISTANCE = 255
+KEEPALIVE_S = 0.3
 
 
 class FramePacker(FrameContents):
@@ -152,6 +154,21 @@ class FramePacker(FrameContents):
             self.segments[link] = [offer]
         if link.ack_due_at < INFINITY or now >= link.ack_request_at:
             self.add_chunk((link,), *link.take_ack(0, now))
+
+    def add_keepalive(self, links: list[Link], now: float) -> None:
+        """Give a long frame an empty message for those of `links` that have had none lately."""
+        if self.size < LONG_MESSAGE_BYTES:
+            return
+        addressed = {link for key in self.sections for link in key}
+        members = tuple(
+            link
+            for link in sorted(links, key=attrgetter("index"))
+            if link.is_member and link not in addressed and link.sent_until < now - KEEPALIVE_S
+        )
+        if members and self.can_address(members):
+            size = self.size + self.measure_overhead(members, MESSAGE) + 1
+            if size <= MAX_FRAME_BYTES:
+                self.add_chunk(members, MESSAGE, b"")
 
     def add_ack(self, link: Link, now: float) -> None:
         """An acknowledgement joins a section that its peer is in, or else waits for one a while."""

@@ -211,6 +211,11 @@ class Radio:
             min(transmitter.deadline, until),
         )
 
+    def keep_alive(self, peers: Sequence[int]) -> None:
+        """Have long frames for other peers also address `peers`, which are of one audience."""
+        for transmitter in self._transmitters.values():
+            transmitter.keepalive_links = list(filter(None, map(self._links.get, peers)))
+
     def open_session(self, peer: int, now: float) -> None:
         """Start a handshake with `peer`, unless there is a session, and repeat it for 10 s."""
         link = self._links.get(peer) or self._create_link(peer)

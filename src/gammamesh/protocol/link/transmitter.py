@@ -98,6 +98,7 @@ class Transmitter:
         "bulk_paused_until",
         "busy_until",
         "deadline",
+        "keepalive_links",
         "queue",
         "requests",
         "sent_bytes",
@@ -114,6 +115,7 @@ class Transmitter:
         self.requests: dict[Supplier, Request] = {}
         self.deadline = self._share_due_at = INFINITY
         self.busy_until = self.bulk_paused_until = self._hello_retry_at = -INFINITY
+        self.keepalive_links: list[Link] = []
         self.sent_bytes = self._counter = 0
         self._has_deferred_data = self._was_urgent = False
         self._filling_links: Links = ()
@@ -360,6 +362,8 @@ class Transmitter:
     def _finish_frame(self, packer: FramePacker, now: float) -> Transmission:
         for link in self._active_links:
             packer.add_ack(link, now)
+        if self.keepalive_links:
+            packer.add_keepalive(self.keepalive_links, now)
         counter = self._counter + 1
         frame = packer.seal_frame(self._address, counter, self._audience_ciphers)
         addressees: list[int] = []
