@@ -213,13 +213,13 @@ def test_bulk_data_fills_the_gaps_and_links_take_turns():
 
 def test_backfill_keeps_a_share_of_a_transmitter_that_urgent_data_fills():
     network, leader, stations = connect_star(FOLLOWERS + DESKS)
-    network.send(leader, FOLLOWERS[0], bytes(1500), Priority.BACKFILL, reliable=True)
+    network.send(leader, FOLLOWERS[0], bytes(290), Priority.BACKFILL, reliable=True)
     network.send(leader, DESKS[0], bytes(100), Priority.REPAIR, reliable=True)
     for _ in range(60):
         multicast(network, leader, FOLLOWERS, bytes(200), Priority.CONTROL)
         network.run_for(1)
-    assert bytes(1500) in stations[FOLLOWERS[0]].messages
-    assert len(stations[FOLLOWERS[1]].messages) >= 44
+    assert bytes(290) in stations[FOLLOWERS[0]].messages
+    assert len(stations[FOLLOWERS[1]].messages) >= 50
     assert stations[DESKS[0]].messages == []
 
 

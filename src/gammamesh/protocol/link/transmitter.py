@@ -33,7 +33,7 @@ from gammamesh.protocol.link.queue import (
 
 INFINITY = math.inf
 MIN_BULK_FRAME_BYTES = 70
-SHARE_FRAME_BYTES, SHARE_INTERVAL_S = 120, 3.0
+SHARE_FRAME_BYTES, SHARE_INTERVAL_S = 120, 15.0
 """While backfill waits, it gets at least one such frame in each interval."""
 RESERVATION_HOLD_S = 0.1
 """Bulk data waits this long for a reserved frame that is late."""
@@ -42,6 +42,8 @@ ACK_RESERVE_BYTES = 14
 MAX_ACK_RESERVE_BYTES = 3 * ACK_RESERVE_BYTES
 MAX_ACK_WAIT_S = 0.4
 """Acknowledgements wait this long behind handshakes, and so share a frame."""
+BUSY_NEIGHBOR_INTERVAL_S = 3.0
+"""Between the handshake frames to neighbors that go ahead of urgent data."""
 FREE_HELLO_COUNT = 2
 HELLO_RETRY_INTERVAL_S = 3.0
 """Between a node's further HELLOs to all silent peers together, other than its own replicas."""
@@ -90,6 +92,7 @@ class Transmitter:
         "_has_deferred_data",
         "_hello_retry_at",
         "_links",
+        "_neighbor_served_at",
         "_neighbor_tags",
         "_nonce_source",
         "_reservations",
@@ -116,6 +119,7 @@ class Transmitter:
         self.deadline = self._share_due_at = INFINITY
         self.busy_until = self.bulk_paused_until = self._hello_retry_at = -INFINITY
         self.keepalive_links: list[Link] = []
+        self._neighbor_served_at = -INFINITY
         self.sent_bytes = self._counter = 0
         self._has_deferred_data = self._was_urgent = False
         self._filling_links: Links = ()
@@ -200,7 +204,7 @@ class Transmitter:
             link.ack_due_at + MAX_ACK_WAIT_S <= now for link in self._active_links
         )
         if self._active_links and not (is_waiting and self._has_deferred_data):
-            transmission = self._take_handshake(now)
+            transmission = self._take_handshake(is_waiting, now)
         self._has_deferred_data = is_waiting and transmission is not None
         if not self.queue.items[Priority.BACKFILL]:
             self._share_due_at = INFINITY
@@ -254,7 +258,7 @@ class Transmitter:
             and not link.handshake.pending_welcome
         )
 
-    def _take_handshake(self, now: float) -> Transmission | None:
+    def _take_handshake(self, is_busy: bool, now: float) -> Transmission | None:
         """Start a WELCOME, a HELLO, or a frame that an offer or its acknowledgement needs."""
         links = [link for link in self._active_links if self._is_handshake_due(link, now)]
         if not links:
@@ -267,6 +271,10 @@ class Transmitter:
                 if is_replica(link.peer) and not link.handshake.unanswered_count
             ] or links
         link = min(links, key=_rank_handshake)
+        if link.is_neighbor:
+            if is_busy and now < self._neighbor_served_at + BUSY_NEIGHBOR_INTERVAL_S:
+                return None
+            self._neighbor_served_at = now
         if link.handshake.pending_welcome:
             self.enroll_link(link)
             frame = link.take_welcome(self._counter + 1, now)
