@@ -170,9 +170,11 @@ def test_a_repair_from_the_leader_hardly_delays_commits_at_10_percent_loss():
     cluster.cut_links([follower.address], [other.address])
     assert cluster.run_until(lambda: follower.replica.is_caught_up, 90)
     cluster.run_for(20)
-    repair_s = cluster.time_s
-    cluster.run_for(70)
-    assert len(follower.replica._repair._transfers[leader.address].data) > 1000
+    repair_s, backlogs = cluster.time_s, []
+    for _ in range(70):
+        cluster.run_for(1)
+        backlogs.append(leader.replica.radio.get_backlog_bytes(follower.address))
+    assert np.median(backlogs) > 200 and -np.diff(backlogs).clip(max=0).sum() > 500
     quiet, repairing = (
         np.percentile(
             list_reading_delays_s(cluster, cluster.detectors.plans, start_s, start_s + 60), [50, 90]
