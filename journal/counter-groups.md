@@ -117,3 +117,8 @@ before that correction. After it, it gave 14 of 192, but lengthened at least sev
 The group was first tuned in dry weather only. In `false-alarm` 2000002 (`grid`, `fixed`), a shower that grazed a region was accepted as a group's
 step, and the region did not return to `clear` in the six days after it: 23% of the site's dry time, against 0.5% without groups. A group now refutes a
 source, and is quarantined as one, only if it has been dry since its onset. In rain it still delays an alarm.
+
+## Doubled counters that were quarantined first
+
+Groups of 9, 20 and 40 doubled counters must alarm, but did on only 22 of 48 sites. An onset that is a second early dilutes a rise of 5 s, so they passed for a group of +70%, which was quarantined before the rule
+for doubled counters could act. One seed for each size had hidden that. A group of 8 or more is now accepted only after 8 s, and all 48 alarm within 25 s.

@@ -101,6 +101,14 @@ def test_many_detectors_that_double_or_saturate_together_alarm(distort, count):
     assert ONSET_S <= find_first_alarm(site.replay(counts)[1]).time_s <= ONSET_S + 30
 
 
+@pytest.mark.parametrize("count", [9, 20, 40])
+def test_many_doubled_detectors_are_not_quarantined_as_a_group_before_they_alarm(count):
+    for seed in range(4):
+        site = SyntheticSite(ONSET_S + 30 - START_S, seed)
+        site.rates[ONSET_S:, find_nearest(site, CENTER, count)] *= 2
+        assert any(decision.sources for decision in site.replay()[1]), f"seed {seed}"
+
+
 def test_detectors_that_saturate_together_alarm_when_scored_second_by_second():
     site = SyntheticSite(ONSET_S + 30 - START_S)
     counts, decisions = site.draw_counts(), []
