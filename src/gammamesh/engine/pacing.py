@@ -11,6 +11,8 @@ from collections.abc import Callable
 from contextvars import ContextVar
 from dataclasses import dataclass
 
+from gammamesh.engine.readings import LATE_S
+
 MAX_SEARCH_BACKLOG_S = 4.0
 
 PAUSE_HANDLER: ContextVar[Callable[[], None] | None] = ContextVar("pause_handler", default=None)
@@ -31,6 +33,11 @@ def get_backlog_s() -> float:
 def is_behind() -> bool:
     """Return whether searches must stop early, so that the engine can reach the present."""
     return get_backlog_s() > MAX_SEARCH_BACKLOG_S
+
+
+def is_far_behind() -> bool:
+    """Return whether only the essential tests may run. A leader reruns seconds that are so late."""
+    return get_backlog_s() > LATE_S
 
 
 @dataclass(slots=True)

@@ -60,7 +60,9 @@ class SceneFit:
         self.window, self.scene, self._fitted = window, list(scene), tuple(scene)
         parts = [component.linearize(window) for component in scene]
         absent = [component.linearize(window) for component in removed]
+        self._offer_inner_pause()
         self._information, scores, nats = _absorb_components(window, parts, absent)
+        self._offer_inner_pause()
         profiles, rows, first_rows = [window.profiles], [window.rows], [len(window.profiles)]
         for part in parts:
             profiles.append(part.profiles)
@@ -71,6 +73,7 @@ class SceneFit:
 
         field_count, known_count = len(window.rows), len(window.gram)
         hessian, slot_precisions = compute_gram(self._information, *steps, known_count)
+        self._offer_inner_pause()
         hessian[:known_count, :known_count] = window.reduce_gram(self._information)
         diagonal = hessian.ravel()[:: len(hessian) + 1]
         diagonal *= 1 + 1e-9
@@ -90,6 +93,7 @@ class SceneFit:
         ones = np.ones(len(scores))
         scores -= multiply_steps(self._information, ones, sum_steps(*steps, step))
         self.scores: Floats = scores
+        self._offer_inner_pause()
 
         self._leakages: dict[int, tuple[Floats, Floats]] = {}
         self.posteriors: list[Posterior] = []
@@ -101,6 +105,11 @@ class SceneFit:
                 shared = window, self._fitted, part, self._information, scores
                 errors = whitener[:, own], variances[own]
                 self.posteriors.append(Posterior(*shared, step[own], *errors, slot_precisions[row]))
+
+    def _offer_inner_pause(self) -> None:
+        """The fit of a large scene takes several times the interval between two pauses."""
+        if len(self.scene) + len(self.window.frozen) > 2 * COMPONENTS_PER_FIT:
+            offer_pause()
 
     @cached_property
     def _timings(self) -> list[tuple[float, Component]]:
@@ -123,6 +132,7 @@ class SceneFit:
 
     def update_scene(self, damping: float) -> list[Component]:
         """Return the scene after a retiming and a Gauss-Newton step."""
+        self._offer_inner_pause()
         return [
             component.apply_step(posterior, damping)
             for (_, component), posterior in zip(self._timings, self.posteriors, strict=True)
@@ -146,8 +156,10 @@ class SceneFit:
         }
         if not frozen:
             return self.window, self.scene
+        self._offer_inner_pause()
         window = copy.copy(self.window)
         window.information, window.scores, _ = _absorb_components(window, [*frozen.values()], [])
+        self._offer_inner_pause()
         window.gram, window.frozen = self.window.reduce_gram(window.information), list(frozen)
         return window, [c for c in self.scene if c not in frozen]
 

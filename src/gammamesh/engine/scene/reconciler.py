@@ -17,7 +17,7 @@ from gammamesh.engine.changes import Change, ChangeKind
 from gammamesh.engine.fit import JointEstimate
 from gammamesh.engine.history import FINE_PAGE_COUNT, Fit, History
 from gammamesh.engine.identity import RESOLUTION_SPACINGS, SAME_SOURCE_REACH, IncidentRegistry
-from gammamesh.engine.pacing import is_behind
+from gammamesh.engine.pacing import is_behind, is_far_behind
 from gammamesh.engine.parameters import PARAMETERS
 from gammamesh.engine.quarantine import Quarantines
 from gammamesh.engine.readings import PAGE_S, RETENTION_S
@@ -248,6 +248,8 @@ class Reconciler:
         return all(math.dist(c.point, source.point) >= reach_m for c in scene if c.is_active_source)
 
     def _count_spare_fits(self) -> float:
+        if is_far_behind():
+            return 0.0
         return BURST_FIT_COUNT - FITS_PER_S * max(self._state.scene.busy_s - self._state.time_s, 0)
 
     def _list_recent_changes(self) -> list[Change]:
