@@ -19,6 +19,7 @@ That is 0 in `replay` and in the campaigns, so their results do not change, and 
 | Over 0.5 s | No step of a rerun starts. Its pages stay late, which withholds `clear`. Each fresh job begins with no backlog, so the rerun still advances. |
 | Over 4 s | The paths get one fit of two steps, without trials. A follower reviews only sudden rises and the ends of pages. |
 | Over 16 s, beside a source | Only the ends of pages are reviewed. The screen triggers all the time there, so the six reviews of a page were spent on the known sources anyway. Those seconds are rerun later. |
+| Over 16 s | The scene is not searched. After 4 s it already gets one peak and one revision, every 32 s. |
 
 ## Measurements
 
@@ -29,6 +30,17 @@ That is 0 in `replay` and in the campaigns, so their results do not change, and 
 | None | 124; 156 | not run; 329 s of readings were unlogged in the live run |
 | Reruns only in spare time, and only the ends of pages after 16 s | 69; 101 | 207; 235 |
 | Short path fits, and a pause point in each | 11; 21 | 46; 62 |
+
+A second run at full size (seed 5350200) had about 20 lagging regions at a time, where the first had 117. Its worst regions had a hotspot, and their leaders used only half of their share, because single
+fits of a large scene outlasted a slice. The maximum age on that seed, in one run each unless a range is given:
+
+| Change, cumulative | Region 351 | Region 443 |
+|---|---|---|
+| All of the above | 138 | not run |
+| The scene's shorter search after 4 s, and pause points within a large fit | 67 to 247 | 64 |
+| No search of the scene after 16 s | 24 | 16 |
+
+The results vary between runs, because the backlog depends on the CPU time.
 
 ## What failed
 
