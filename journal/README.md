@@ -47,7 +47,7 @@ the [manual](../README.md#documentation) has the current ones. Files named `bug-
 
 - [Link layer](link-layer.md)
 - [One transmitter, shared frames](broadcast-link.md)
-- [One transmitter for each node: the first results](one-radio-results.md)
+- [One transmitter for each node: from a setting to the only mode](one-radio-results.md)
 - [One mesh frame a second](mesh-frames.md)
 - [The mesh's share of a node's transmitter](mesh-acknowledgement-bytes.md)
 - [Mesh rounds: merging, recovery from hop loss, and CPU](mesh-hop-recovery.md)
