@@ -129,11 +129,13 @@ What is left there, of 71 s: path fits 17 s (8 Gauss-Newton steps of 3 ms for ea
 
 ## Still open
 
-- **A standing source was taken as moving after an outage** on 2 of the seeds 0 to 7 of `tests/region/test_adopted_incident.py` (0.4.0: none). On seed 3 the
-  track was 5 cps and 45 m off when the change test ran, against a true 40 cps, and `follow_drift` then preferred a path by 22 nats. [The scene](scene-fit.md) now fits
-  such a track again before the change test, and both seeds pass.
+- **A standing source was taken as moving after an outage.** Two causes are fixed. [The scene](scene-fit.md) fits a vague track again before the change test. And a track that
+  had been located from the halo alone, 50 m off, was set in motion when the region's own readings moved it. That now needs cited readings beside the new position.
+  Seed 1 of `tests/region/test_adopted_incident.py` showed it at d71935f1. Three attempts to provoke it in one engine, on 124 sites, failed, so it has no test that is independent of the radio's timing.
 - **A mover with a wrong path** leaves a residual that passes for a standing source, mostly beyond a border or beside a second mover.
-- **A listed threat can be lost** where 0.4.0 holds it: `working-port` seeds 4250002 and 4250005 (grid, fixed), and 4250004 and 4250014 (harbor, composed). The cause was not traced.
+- **A listed threat can be lost** among movers. One cause is fixed: its incident was merged into a neighbor's report of a truck 50 m away. In rain, its track can still
+  follow a patient 100 m away (`working-port` 5050004, grid, composed).
+- **A moving source that leaves abruptly** can hand its track to another within about 70 m. That second track can then stay as a standing ghost.
 - **A faint mover and a target within 40 m** can share one track. The search has no move that splits a path.
 - **Beside a mover that is too strong to see past**, `clear` is withheld, but no `unverified` item locates the cells.
 - **Paths have a solver of their own.** The tests of standing sources see a path only as a subtracted rate with a variance.

@@ -69,18 +69,18 @@ the 78 timely alarms in 120 `beside-mover` trials. Such a threat also counts as 
 ## Where the engine lost against the oracle
 
 On 20 tuning seeds from 5050000, the engine with the scene alarmed in time on 117 of 160 threats, and the oracle on 128 (91%). Every test near each of the 15 threats that only the
-oracle had in time was logged, and its region was replayed. I had expected moving sources to be the main cause. They were the cause of two.
+oracle had in time was logged, and its region was replayed. I had expected moving sources to be the main cause. They were the main cause of one.
 
 | Losses | Cause | Change |
 |---|---|---|
 | 3 | The threat passed the alarm test. The scene then preferred a faulty detector, by 1 to 8 nats of its prior, and quarantined it before the alarm was published. Any other listed source in the region enabled that. | It needs another source that changed within a minute, and adds a tenth of the track's signal. |
 | 2 | The threat doubled its nearest detector. A contrast bounds the influence of such a detector, so an onset 20 s too early, which dilutes the step, had the highest statistic. It diluted the corroboration too. | Onsets more than 75 below the highest squared z are not tested. The delays fell from 93 to 67 s, and from 109 to 68 s. |
 | 2 | Two detectors alone showed it. Without scatter it fitted them worse than two faults did, and one was refuted within 2 s. | Shielding is allowed for once two detectors have a z of 5. With a z of 3, one more of 40 groups of five alarmed. |
-| 4 | It had to beat a departing stack. In two of them one ship's shadow had counted as ten sites, which made the region a yard. | [Yards](yards.md) |
-| 2 | A patient or a truck within 50 m | None |
-| 2 | Counting noise: an alarm at 96 s against the oracle's 86 s, and the like | None |
+| 4 | It had to beat a departing stack. In one of them, ten shaded detectors had counted as ten sites, which made the region a yard. | [Yards](yards.md) |
+| 1 | A patient and a truck within 50 m | None |
+| 3 | Counting noise: an alarm at 96 s against the oracle's 86 s, or a first position 37 m off | None |
 
-With those changes, on the next 24 seeds: 156 of 192, and the oracle 156.
+With those changes, on 24 seeds from 5050020, most of which had not been looked at: 156 of 192, and the oracle 156.
 
 **Two faults as a rival.** The oracle's corroboration is against one faulty detector, and the engine's also against two, at odds of 4.4 nats. Raising those odds by 4.5 nats
 between 30 and 250 s of age gave 137 of 160 lone sources in time, against 136 (`dry`, seeds from 5051000). But 41 of 100 adjacent pairs of
