@@ -188,7 +188,8 @@ class Leadership:
         if not stream.has_unsent_data:
             return []
         is_short = stream.count_unsent_messages() <= limits.MAX_URGENT_MESSAGE_COUNT
-        is_urgent = is_short or self._is_needed(peer_rank, now)
+        # A follower that is catching up has short gaps too, and no use for their repair yet.
+        is_urgent = (is_short and self._is_current(stream)) or self._is_needed(peer_rank, now)
         delivery = Delivery.RELIABLE if is_urgent else Delivery.BULK
         free_bytes = self._size_limits.backlog_bytes - get_backlog_bytes(peer_rank, delivery)
         messages: list[AddressedMessage] = []
@@ -201,17 +202,18 @@ class Leadership:
 
     def has_spare_follower(self) -> bool:
         """Return whether more followers are current than a commit needs."""
-        min_index = self._log.commit_index - limits.MAX_LAG_ENTRY_COUNT
-        streams = self.streams.values()
-        count = sum(not item.is_silent and item.match_index >= min_index for item in streams)
-        return count >= self._quorum_size
+        return sum(map(self._is_current, self.streams.values())) >= self._quorum_size
+
+    def _is_current(self, stream: FollowerStream) -> bool:
+        lag = self._log.commit_index - stream.match_index
+        return not stream.is_silent and lag <= limits.MAX_LAG_ENTRY_COUNT
 
     def _is_needed(self, peer_rank: int, now: float) -> bool:
         """Return whether this follower is among the next that can complete a quorum."""
         ranks = [
             peer
             for peer, stream in self.streams.items()
-            if stream.is_voter and now - self._contacts.times[peer] < limits.JOINT_PEER_TIMEOUT_S
+            if stream.is_voter and not self._contacts.is_silent(peer, now)
         ]
         ranks.sort(key=lambda peer: -self.streams[peer].match_index)
         return peer_rank in ranks[: self._quorum_size - 1]
