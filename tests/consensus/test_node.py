@@ -8,13 +8,14 @@ from gammamesh.consensus import limits
 from gammamesh.consensus.limits import SizeLimits
 from gammamesh.consensus.messages import (
     Probe,
+    Reject,
     SnapshotChunk,
     Status,
     decode_message,
     encode_message,
 )
 from gammamesh.consensus.node import Role
-from gammamesh.consensus.types import Entry, StoredState, create_empty_state
+from gammamesh.consensus.types import Delivery, Entry, StoredState, create_empty_state
 from gammamesh.model.reading import LOG_START, LogPosition
 from gammamesh.model.status import ReplicaState
 from tests.consensus.group import Group
@@ -213,6 +214,18 @@ def test_catch_up_uses_the_cheaper_of_log_and_snapshot(absence_s, snapshot_count
     assert group.run_until(lambda: group.nodes[follower].is_caught_up, 100)
     assert group.witness.log_index - group.applied[follower].log_index <= 4
     assert group.snapshot_count == snapshot_count
+
+
+@pytest.mark.parametrize(("absence_s", "is_bulk"), [(4, False), (40, True)])
+def test_only_a_follower_that_is_nearly_current_gets_a_short_repair_at_once(absence_s, is_bulk):
+    group, leader, (follower, _) = start_group()
+    node, last = group.nodes[leader], group.nodes[follower].last_position
+    group.kill(follower)
+    group.run_for(absence_s)
+    reject = Reject(node.term, last, last.log_index + 1, False)
+    node.receive(follower, encode_message(reject), group.now)
+    deliveries = [item.delivery for item in node.take_messages(group.now, lambda *_: 0)]
+    assert deliveries == [Delivery.BULK if is_bulk else Delivery.RELIABLE]
 
 
 def test_snapshot_resumes_after_lost_chunks():
