@@ -103,7 +103,7 @@ shielding known, they have a z of 0.2 to 5.1. They are 2.6% of all threats. The 
 | A vehicle shaded a detector of a strong source, and its end passed for an arrival once the history had stored that page. | The history drops such seconds while a source stands, as it did in rain. |
 | After 10 minutes the raw counts expire and the history had merged the bin of the arrival. A source was then merged away, or moved to a bin's edge, which left ghosts. | Bins with a source's step merge last, the bin that holds a step is discounted, and a source that cannot be dated keeps its key and its time. |
 | A review's single step overshot, so each later review repeated it. Scenes stayed up to 10 nats from their optimum. | A step that loses is followed by a shorter one. |
-| After a calibration source moved by 50 m, the change test saw a move of the new track. | The scene refutes a change that gains under 10 nats. |
+| After a calibration source moved by 50 m, the change test saw a move of the new track. | The scene refutes a change that gains under 10 nats, in dry weather. In rain that kept a removed source in alarm for 2.5 hours (`removal` 2000123). |
 | The grid of a faint source's posterior left out its shielding, so a mirror image was excluded too soon. | The dipole counts as scatter. |
 
 What failed:

@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from gammamesh.engine.absence import MIN_ENDING_AGE_S
 from gammamesh.engine.alarm_test import DOUBLED_SHARE
 from gammamesh.engine.arrays import NEVER_S, Span
+from gammamesh.engine.baselines import MAX_WETNESS
 from gammamesh.engine.changes import Change, ChangeKind
 from gammamesh.engine.fit import JointEstimate
 from gammamesh.engine.history import FINE_PAGE_COUNT, Fit, History
@@ -190,6 +191,7 @@ class Reconciler:
         """Return whether the source of `track` has not changed within `span`.
 
         Either the rise is another source's, or the scene's other components explain the counts.
+        Rain can explain a removal too, so the latter refutes nothing in rain.
         """
         if (found := self._search_source(track, fit)) is None:
             return False
@@ -197,6 +199,7 @@ class Reconciler:
         if self._find_further_source(result, known, span) is not None:
             return True
         is_seen = known.is_single_rise and fit.end_s - span[1] >= MIN_AGE_S
+        is_seen = is_seen and fit.get_wetness() <= MAX_WETNESS
         return is_seen and measure_change(result, known, span[0]) < PARAMETERS.support_nats
 
     def add_further_source(self, track: Track, span: Span, fit: Fit) -> bool:
