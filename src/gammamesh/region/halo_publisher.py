@@ -78,14 +78,6 @@ SESSION_DELAY_S, SESSION_INTERVAL_S = 75.0, 6.0
 """A replica opens its sessions with the neighbors this late and slowly, before it has to send."""
 
 
-SATURATED_FRACTION = 0.85
-
-
-def is_saturated(radio: Radio, now: float) -> bool:
-    """Return whether old counts must wait, since their frames would delay the log's answers."""
-    return radio.get_busiest_link_bytes_per_s(now) > SATURATED_FRACTION * radio.bytes_per_s
-
-
 class _AppliedEntry(NamedTuple):
     """`readings` are the exported ones, in log time. Their slots are those of the `HaloLayout`."""
 
@@ -210,7 +202,7 @@ class HaloPublisher:
         update.pins = build_pin_update(self._store, last, request.pinned, self._halo_slots[region])
         payload = self._encode_update([peer], update)
         self._radio.send(peer, payload, Priority.BACKFILL, now, reliable=True)
-        if request.missing_s is not None and not (has_backlog or is_saturated(self._radio, now)):
+        if request.missing_s is not None and not (has_backlog or self._radio.is_saturated(now)):
             self._send_history(peer, request.missing_s, update.sent_s, now)
 
     def _repeat_takeover_history(self, now: float) -> None:
@@ -279,7 +271,7 @@ class HaloPublisher:
             self._unsent = self._unsent[:, (self._unsent[0] & TIME_MASK).argsort(kind="stable")]
         if fresh_backlog_bytes <= MAX_BACKLOG_BYTES:
             self._broadcast_newest(site_s, fresh_count, Priority.FRESH, now)
-        if self._unsent.size and not (has_backlog or is_saturated(radio, now)):
+        if self._unsent.size and not (has_backlog or radio.is_saturated(now)):
             self._broadcast_newest(site_s, MAX_MESSAGE_READING_COUNT // 2, Priority.BACKFILL, now)
 
     def _broadcast_newest(self, site_s: int, count: int, priority: Priority, now: float) -> None:

@@ -34,7 +34,7 @@ from gammamesh.protocol.link.port import Priority, Radio
 from gammamesh.region import messages
 from gammamesh.region.halo_context import EMPTY_CONTEXT, decode_context
 from gammamesh.region.halo_journal import HaloJournal
-from gammamesh.region.halo_publisher import HISTORY_ENTRY_COUNT, is_saturated
+from gammamesh.region.halo_publisher import HISTORY_ENTRY_COUNT
 from gammamesh.region.pins import PinTracker
 from gammamesh.region.recent_codec import decode_recent
 from gammamesh.region.scoring_queue import ScoringQueue
@@ -286,7 +286,7 @@ class HaloSubscriber:
         neighbor.request_count *= is_needed
         if not is_needed or now < neighbor.request_at:
             return
-        if not neighbor.is_outdated and is_saturated(self._radio, now):
+        if not neighbor.is_outdated and self._radio.is_saturated(now):
             return
         # Only the sender has the context that its counts name. Long answers are spread over all.
         is_long = neighbor.missing_s is not None

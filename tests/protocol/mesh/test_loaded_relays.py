@@ -13,7 +13,7 @@ from gammamesh.planning.topology.network import list_active_specs
 from gammamesh.planning.topology.regions import plan_regions
 from gammamesh.protocol.codec.mesh_control import Ack
 from gammamesh.protocol.codec.mesh_uplink import QUERY, Batch, decode_batch, encode_batch
-from gammamesh.protocol.link.port import Priority
+from gammamesh.protocol.link.port import Priority, Radio
 from gammamesh.protocol.mesh.queues import ReadingQueue
 from gammamesh.protocol.mesh.router import Router
 from tests.planning.sites import build_lattice, build_site
@@ -25,7 +25,7 @@ from tests.protocol.mesh.region import (
     plan_points,
     plan_region,
 )
-from tests.protocol.mesh.test_faults import FENCE, SMALL, start_region
+from tests.protocol.mesh.test_faults import FENCE, GRID, SMALL, start_region
 
 DOUBLE_FENCE = (50, 2, 39.0)
 
@@ -116,3 +116,18 @@ def test_heads_stay_with_a_replica_whose_other_traffic_fills_its_transmitter():
         region.host.wake(region.replicas[0], region.now)
         region.run_for(1)
         assert not region.list_rerouted()
+
+
+def test_a_saturated_replica_sends_only_its_periodic_ack(monkeypatch):
+    region = start_region(GRID, LOSSLESS)
+    region.isolate(region.detectors)
+    region.run_for(60)
+    region.isolate([])
+    region.run_for(15)
+    monkeypatch.setattr(Radio, "is_saturated", lambda *_: True)
+    address = region.replicas[2].radio.address
+    earlier_bytes = region.sent_bytes[address]
+    region.run_for(30)
+    assert region.sent_bytes[address] - earlier_bytes < 50 * 30
+    region.run_for(200)
+    assert np.isfinite(region.measure_delays(30, 90)).all()

@@ -58,6 +58,7 @@ MAX_MEMBER_COUNT = 24
 """Of one queued message, so that long member tags leave room for data."""
 MAX_TAG_COUNT = 255
 LOAD_WINDOW_S = 10.0
+SATURATED_FRACTION = 0.85
 PROPAGATION_DELAY_S = 0.035
 REFUSAL_LIFETIME_S = 60.0
 """A refused peer is reported for this long after its last handshake frame."""
@@ -312,6 +313,10 @@ class Radio:
             self._busiest_bytes_per_s = max(sizes, default=0) / elapsed_s
             self._load_marks, self._load_measured_at = marks, now
         return self._busiest_bytes_per_s
+
+    def is_saturated(self, now: float) -> bool:
+        """Return whether traffic that can wait should, since it would delay the log's answers."""
+        return self.get_busiest_link_bytes_per_s(now) > SATURATED_FRACTION * self.bytes_per_s
 
     # For the host
 

@@ -16,6 +16,7 @@ ABSENCE_TIMEOUT_S = 20.0
 """A slot that a burst of loss hides keeps its turn, unless its confirmation is this old."""
 MAX_ROUTE_DELAY_S = 3
 """A new route's first readings are at most this old."""
+MIN_REPEAT_INTERVAL_S = 2.0
 MIN_IDLE_INTERVAL_S = 5.0
 """Time for an entry to reach its detector, and for that to stop asking."""
 
@@ -47,8 +48,10 @@ class AckSchedule:
         if nonce or now >= self._confirmed_times.get(slot, -math.inf) + MIN_IDLE_INTERVAL_S:
             self._nonces[slot] = nonce or self._nonces.get(slot, 0)
 
-    def record_lost_proof(self, slot: int) -> None:
-        self._nonces.setdefault(slot, 0)
+    def record_lost_proof(self, slot: int, now: float) -> None:
+        """A status that crosses a new proof on its way asks for no further one."""
+        if now >= self._confirmed_times.get(slot, -math.inf) + MIN_REPEAT_INTERVAL_S:
+            self._nonces.setdefault(slot, 0)
 
     def record_arrivals(self, slots: Iterable[int], time_s: int, now: float) -> None:
         """Note that `slots` have changed their route at the log time `time_s`."""
@@ -59,11 +62,15 @@ class AckSchedule:
         """Note that the proof of `slot` lacks its newest seconds, as during a change of route."""
         self._arrivals[slot] = time_s, now
 
-    def schedule_arrivals(self, get_head: Callable[[int], int]) -> None:
-        """Confirm the slots that have changed their route, once a reading of it has committed."""
-        for slot, (time_s, _) in self._arrivals.items():
-            if get_head(slot) >= time_s - MAX_ROUTE_DELAY_S:
-                self._nonces.setdefault(slot, 0)
+    def schedule_arrivals(self, get_head: Callable[[int], int]) -> set[int]:
+        """Confirm and return the slots of which a reading from the new route has committed."""
+        slots = {
+            slot
+            for slot, (time_s, _) in self._arrivals.items()
+            if get_head(slot) >= time_s - MAX_ROUTE_DELAY_S
+        }
+        self._nonces = dict.fromkeys(slots, 0) | self._nonces
+        return slots
 
     def take_slots(
         self, slots: set[int], time_correction_s: int, share: float, now: float

@@ -30,9 +30,14 @@ EARLY_RIDE_S, LATE_RIDE_S = 0.5, 0.1
 """The periodic ACK joins another frame this long before its time, or waits this long after it."""
 MIN_OFFER_INTERVAL_S = 0.4
 MIN_ENTRY_INTERVAL_S = 0.8
+RUN_REQUEST_INTERVAL_S = 1.3
+"""More frequent requests and their short runs would fill the head's transmitter."""
 RIDE_WAIT_S = 0.4
 MAX_ACK_BYTES = 160
 """With the intervals, it leaves the replica air time for consensus while a whole region starts."""
+MAX_SATURATED_ACK_BYTES = 110
+"""A replica whose radio is saturated sends entries only once a period. Proofs can wait."""
+SATURATION_DURATION_S, URGENT_DURATION_S = 10.0, 3.0
 MAX_ACK_DELAY_S, MAX_LATE_ACK_BYTES = 0.3, 90
 """An ACK that other traffic has delayed this long goes before it, with at most this size."""
 REQUEST_DELAY_S = 2
@@ -110,6 +115,7 @@ class GatewayDownlink:
         self._queued_term = -1
         self._has_news = False
         self._sent_at = self._periodic_at = -math.inf
+        self._urgent_until = self._saturated_until = -math.inf
         self._ready_at = self._due_at = self._requested_at = math.inf
 
     def schedule_period(self) -> None:
@@ -124,8 +130,28 @@ class GatewayDownlink:
         self._has_news = True
         self.schedule_remainder(now)
 
+    def schedule_urgent_entries(self, now: float) -> None:
+        """Send entries whatever the load, since fresh counts wait for them."""
+        self._urgent_until = now + URGENT_DURATION_S
+        self.schedule_entries(now)
+
+    def schedule_runs(self, now: float) -> None:
+        """Request the fresh counts of a link that only runs can serve, whatever the load."""
+        self._urgent_until = now + URGENT_DURATION_S
+        self.schedule_entries(max(now, self._sent_at + RUN_REQUEST_INTERVAL_S))
+
+    def repeat_proof(self, link: HeadLink, slot: int, now: float) -> None:
+        """Answer a detector whose proof is overdue, unless the load is the likely cause."""
+        if link.is_child and not self._is_saturated(now):
+            link.ack_schedule.record_lost_proof(slot, now)
+            self.schedule_entries(now)
+
     def schedule_remainder(self, now: float) -> None:
-        """Send the NACKs, and the entries that are already queued."""
+        """Send the entries that are already queued."""
+        interval_s = ACK_PERIOD_S if self._is_saturated(now) else MIN_ENTRY_INTERVAL_S
+        self.schedule_nacks(max(self._sent_at + interval_s, now))
+
+    def schedule_nacks(self, now: float) -> None:
         ready_at = max(self._sent_at + MIN_ENTRY_INTERVAL_S, now)
         self._schedule_frame(ready_at, ready_at + RIDE_WAIT_S)
 
@@ -138,6 +164,11 @@ class GatewayDownlink:
             self._radio.request_frame(
                 peer, self._fill_late_frame, Priority.CONTROL, due_at + MAX_ACK_DELAY_S
             )
+
+    def _is_saturated(self, now: float) -> bool:
+        if self._radio.is_saturated(now):
+            self._saturated_until = now + SATURATION_DURATION_S
+        return self._urgent_until < now < self._saturated_until
 
     def _schedule_frame(self, ready_at: float, due_at: float) -> None:
         self._ready_at, self._due_at = min(self._ready_at, ready_at), min(self._due_at, due_at)
@@ -165,6 +196,9 @@ class GatewayDownlink:
         if self.state.commit.term >= self._queued_term and (is_periodic or self._has_news):
             self._queue_entries(children, header, self.state, is_periodic, now)
         held = self.queue.entries.keys()
+        if self._is_saturated(now):
+            max_size = min(max_size, MAX_SATURATED_ACK_BYTES)
+            held = held if is_periodic else {}.keys()
         addressed = [
             link
             for link in links
@@ -245,10 +279,10 @@ class GatewayDownlink:
         stale_s = max(heads_s.values(), default=0) - MAX_ROUTE_DELAY_S
         for link, slots in rosters.items():
             nonces |= dict.fromkeys(slots.intersection(proven_slots) - nonces.keys(), 0)
-            link.ack_schedule.schedule_arrivals(ledger.get_head)
+            arrived = link.ack_schedule.schedule_arrivals(ledger.get_head)
             due = link.ack_schedule.take_slots(slots, header.time_correction_s, share, now)
             nonces |= {slot: nonce or nonces.get(slot, 0) for slot, nonce in due.items()}
-            for slot in due:
+            for slot in due.keys() - arrived:  # A slot that always lags gets one further proof.
                 if heads_s[slot] < stale_s:
                     link.ack_schedule.record_stale_proof(slot, time_s, now)
         missing = [
