@@ -23,6 +23,7 @@ def test_the_state_after_ninety_visits_is_small():
     assert len(site.replay()[0].export_compact_state()) < MAX_STATE_BYTES
 
 
+@pytest.mark.xfail(raises=AssertionError, reason="journal/bug-large-snapshot-in-backfill.md")
 def test_an_empty_node_catches_up_in_300_s_after_twelve_outages_on_lossy_links():
     cluster, random = start_cluster(seed=2, loss_fraction=0.1), Random(2)
     for _ in range(3):

@@ -15,11 +15,8 @@ from gammamesh.consensus.messages import Ack, Append, Payload, Reject, SnapshotA
 from gammamesh.consensus.types import Snapshot
 from gammamesh.model.reading import LogPosition
 
-SNAPSHOT_COST_FACTOR = 1.5
-"""Entries also fill the follower's archive and detection window, so they may cost this much more.
-
-The margin also keeps the entries that accumulate during one transfer from causing the next.
-"""
+SNAPSHOT_COST_FACTOR = 1.1
+"""Entries also fill the follower's archive and detection window, so they may cost a little more."""
 
 
 @dataclass
