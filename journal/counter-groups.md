@@ -75,7 +75,7 @@ accepted and absorbed the source. My table missed it, because it was recorded wi
 
 The odds only exposed that defect. A second peak is centered on another detector, so it samples the source's position and onset coarsely: it had 23.8 nats, and the first
 peak 33.6. Its rivals explain the same steps, and had 33.7. A rival must now refute the highest source statistic of the peaks whose templates correlate with its own by 0.5.
-The alarm test still uses each peak's own statistic. With that, the odds are 4.5 nats.
+The alarm test still uses each peak's own statistic. That copy of the candidate at first escaped the check for an outdated field mask, which compared identities: a shower's corner was accepted as scatter, and its decay as obstructions. With that, the odds are 4.5 nats.
 
 | 40 fresh sites a row, from seed 5120000 | 6.5 nats | 4.5 nats |
 |---|---|---|
