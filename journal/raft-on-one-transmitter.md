@@ -89,9 +89,10 @@ I expected the election to be the problem, and it took 3 to 6 s in every trace. 
   Every replica now keeps the counts of 64 entries, to answer requests for an earlier leader's references.
 
 That last rule is the only change of what a follower may append. The model check has a mutant that omits its comparison of terms, and finds the violation.
-The search with a rollback and a reference together is safe: 3,456,330 states, in 980 s and about 2 GB.
+The search with a rollback and a reference together is safe: 3,456,330 states, in 980 s. That was before followers acknowledged with every answer, which only the tests' smaller searches cover.
 
 The remaining tail is the channel. Five messages cross the one remaining pair of links in turn, and a burst stops each.
+Over 160 kills (8 seeds from 5257000, a kill every 6 s from 30 s after the start), the median was 6.9 s, p90 10.4 and p99 20.7. Half of the slowest came in the first 50 s, during the start's backlog.
 
 ## Catch-up
 
@@ -110,3 +111,21 @@ Pings now start at 2.2 s, and an entry is repeated only if no follower is spare.
 Half of the replies with counts were repeats, sent into the same burst that had lost the first. A follower now asks again only once it has heard the leader, and asks only for
 what the parity cannot supply. Beside a hotspot, 70% of the counts exceed the parity's symbols, so none is sent there. Replies still take about 60 B/s then, because they are
 coded without each detector's mean; that needs the ledger before each entry at the leader, and is not built.
+
+## A returning node must not cost the quorum
+
+That share was a mistake as it stood. At full size, with a replica of every region back after 35 s, 102 of 500 regions read `no_quorum` at 2% loss, and 480 at 10%.
+My own runs had measured only the returning node. While it catches up, every commit crosses one pair of links, between a leader that the catch-up fills and a follower that
+carries both the halo and the mesh. Share of region-seconds with `no_quorum`, in a simulated working port of 400 detectors at 10% loss (seed 5258020, 100 s):
+
+| Change | With the return | With the node left dead |
+|---|---|---|
+| Before | 43% | |
+| A catch-up yields while commits lag, and its counts follow new entries | 30% | 15% (60 s) |
+| More parity and no long repeats without a spare follower; a saturated node sheds the halo's old counts | 17% | 9% |
+
+Two further faults made a catch-up urgent at the worst time: a burst on the other follower's link made the returning one "needed", and its last 600 B and every later gap counted as short.
+With those fixed, and the link layer's own shedding, seeds 5258021 and 5258023 give 17% and 9%. With 900 detectors at 2% loss it is 1 region-second in 675, and all nine nodes are current
+after 33 to 55 s (seed 5258022). Halving the catch-up's pace gave 6% for 9%, which is within the noise, and would miss the 300 s for an empty disk.
+
+**Open.** Each hop of a confirmation waits about a second behind another frame, so one burst of 3 s exceeds the desk's 10 s.

@@ -68,6 +68,15 @@ round trips between two processes that share one budget, so a better protocol mi
   A rest equal to the slice's excess over 0.1 s left four more elections in 360 s; twice that left none, and delivered the backlog in 150 s. Three times took 161 s.
 - **My first live figure** was 183 s at 8%. Of that, 81 s were Python compiling its imports, because the machine wrote no bytecode cache.
 
+## With the scene and one transmitter
+
+Before both, fresh evidence returned after 40 to 57 s at 12.5% of a core (9 runs) and 53 to 88 s at 8% (9 runs). With both, at f11484cb, it did not return in 240 s at 12.5%.
+A simulation that charges the engine's real CPU time showed the scene's search at 76% of a lagging leader's time. It took 66 s there once reruns waited for spare time, and 39 s once the
+search stopped early (seed 5256000, without the start of the process). Live, at 3c8b268d, it takes 59 s at 12.5%, and over 160 s at 8% (one run each).
+
+The radio added 15 s. After a restart the followers get the time later than the leader, and hear no counts before, so the first references made them request everything,
+1.5 kB in all. A leader now sends whole entries for its first 12 s with a time.
+
 ## Open
 
 - A start costs 2.3 CPU-s, or 29 s at 8%, before the node sends a frame.
