@@ -51,6 +51,8 @@ One region without neighbors, seeds 5220000 to 5220003, which I also tuned on:
 | The link layer's share for backfill (1 seed) | 245 |
 | A follower forwards a block only once the leader has stopped logging it and all before it; at least 40 B of backfill an entry | 230 to 295 |
 | The limit of uncommitted readings is 15 a slot, not 500; at least 60 B an entry | 165 to 285 |
+| The trees stay in place through the outage | 145 to 210 |
+| Saturated nodes shed load, for the quorum's sake (3 seeds) | 180 to 220 |
 
 The first guess, that the leader's share was too small, was only half right. The heads' parent holds 300 to 500 fresh readings merely because a lossy log lags, so it almost never requested.
 A fixed limit of 1,500 let three spread nodes hold 1,786 each, hence the limit for each slot.
