@@ -36,11 +36,13 @@ All times are from a machine with a load of 25 to 30 on 32 hyperthreads, one run
 | A source under 8 s old is revised once, a lead of 7 nats needs no fresh revision, and the burst of fits is 2,000. Not measured apart. | Among eight that arrive together, three alarm after 14 s, and not after 18 to 155 s. | They change. |
 | The priors of a level and of a path are kernels. | They were 2.3% of the busiest nodes, and 3.2% of the seed. Not timed again. | The same |
 
-BENCHMARK
+On an idle machine (AMD EPYC), the fresh seed 5040000 on `grid` was then run alternately, three times each. The engine took 90.3, 100.9 and 93.8 s at 8c2ad53, and 55.3, 55.3 and 52.8 s
+at 3c8b268: 0.59 of the time. All 8 threats alarmed in time in both. That includes other changes between those commits, and the larger burst of fits. **The aim, the cost of 0.4.0, is missed:**
+on the loaded machine that seed takes 75 s, against 35 s at 0.4.0 (one run each). The scene is 35% of it, and the moving sources 28%.
 
 ## What stands in the way
 
-The profile is flat now: no line has 4%. Of the seed, the scene is about 40%, the paths 15 to 20%, the classifier 12% and the change test 10%. By `perf`, the interpreter and NumPy's
+The profile is flat now: no line has 4%. Of a seed, the scene is 35 to 40%, the moving sources 13 to 28%, the classifier 9 to 12% and the change test 8 to 11%. By `perf`, the interpreter and NumPy's
 own loops take two thirds of the time, and compiled kernels and BLAS a fifth. The next factor of 2 needs fewer fits or a search that is compiled as a whole:
 
 - Of 680 reviews in one seed, 3 changed a track. Of 166 repeated revisions of tracked sources, 3 changed the scene. Nothing cheaper than the revision predicts which.

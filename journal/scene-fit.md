@@ -89,9 +89,20 @@ model and the priors, and reach this fit as a mean and a variance.
 
 On 281 tuning seeds of `interacting` from 5001000, 30 of 468 threats were missed. Each was traced, with a fit that started from the truth beside it.
 
-GATE
+After the changes below, 68ae096 ran the 720 fresh seeds from 5020000, on both ground truths. No reference or oracle ran on them.
 
-Twelve of the 14 misses in the same second as a strong source are not decidable. Against a scatter of 10% in the strong one's rates, and with its position and
+| | Result | 95% bounds | Gate | 0.4.0, on other seeds |
+|---|---|---|---|---|
+| Missed, of 1,166 threats | 7.2% | 5.8 to 8.8 | 5.5: **missed** | 13.0%, and its oracle 5.2% |
+| Trials with a wrong incident | 1.1% | 0.5 to 2.2 | 1.5 | 0.7% |
+| The last circle holds | 94.7% | 93.2 to 96.0 | 93 to 97 | 90.4% |
+| Alarm in 90 s and 25 m | 90.3% | 88.5 to 91.9 | | 87.0% |
+| False `clear` | 2 | | | 0 of 1,162 |
+
+The tuning seeds had promised 5.3%. Of the 84 misses, 39 arrive in the same second as a strong source, 14 after a removal, 10 shortly before or after a strong source, 8 among many, and 7 beside a stack.
+Both false clears follow a removal of 5 to 7 cps within 15 s, at the same point. Half of the wrong incidents follow a source that moves in one step, which no path can follow.
+
+Of the tuning seeds, twelve of the 14 misses in the same second as a strong source are not decidable. Against a scatter of 10% in the strong one's rates, and with its position and
 shielding known, they have a z of 0.2 to 5.1. They are 2.6% of all threats. The other causes:
 
 | Cause | Now |
@@ -105,6 +116,8 @@ shielding known, they have a z of 0.2 to 5.1. They are 2.6% of all threats. The 
 | A review's single step overshot, so each later review repeated it. Scenes stayed up to 10 nats from their optimum. | A step that loses is followed by a shorter one. |
 | After a calibration source moved by 50 m, the change test saw a move of the new track. | The scene refutes a change that gains under 10 nats, in dry weather. In rain that kept a removed source in alarm for 2.5 hours (`removal` 2000123). |
 | The grid of a faint source's posterior left out its shielding, so a mirror image was excluded too soon. | The dipole counts as scatter. |
+| The skew of a scatter of 0.3 passed for two sources of 3.5 cps in the fringes of four hotspots. | In an uneven source's second, the margin grows by 25 nats for each unit of scatter above 0.09. No small site reproduced it in 210 seeds, so no test holds it. |
+| Three sources grew for two hours. The scene followed them, but their first estimates were final. | A strength above the old bounds is adopted at any age. |
 
 What failed:
 
@@ -128,6 +141,8 @@ and `absence` stay. Replacing the classifier's alarm test was not attempted.
   But it rests among obstructions, and loses a shadow once the verified time has passed its arrival.
 * A detector's scatter is normal in the fit and skewed in truth. A lognormal term would allow lower thresholds beside uneven sources.
 * [The CPU time](scene-cpu.md) is still above that of 0.4.0.
+* What is left of a weakened source can be quarantined as a fault 10 s later, and the scene then lacks its best detector (`interacting` 5020185 and 5020205).
 * The scene does not run for a rise that the classifier leaves undecided, as when a faint calibration source moves by a spacing (`interacting` 5001036).
+  Both open cases of [gradual growth](bug-gradual-mixtures.md) are of that kind, and where it runs, it fits such growth well. Starting it on a lasting suspicion was not tried.
 * A source from before the verified time is background, so the scene only reports its rises.
 * A faint source after the removal of one from the calibration is added only if that removal is certain.
