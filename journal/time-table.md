@@ -117,3 +117,159 @@ The alarms with the longest transport.
 
 **Why the last were last:** more work, not a slower machine or a fault. Nearly all had cargo, patients or a hotspot nearby, and a leader whose engine had fallen behind for good
 ([the cause](scoring-backlog.md)). Leaders in the slowest tenth of the regions computed for 76% of the time. The protocol took 11% of a node's CPU and the disk 1%.
+
+## The second table: commit 296da2d8, seed 5350300, 2% loss, no fault
+
+This run lasted 600 s, so its threats appear from 300 to 450 s. Twenty consoles polled the second desk. The node hosts were 49 to 57% busy.
+
+Time to alarm in seconds: 200 sources, of which 179 were found.
+
+|  | p50 | p90 | p99 | Last | Least |
+| --- | --- | --- | --- | --- | --- |
+| **Appearance to the desk's client** | 46 | never | never | never |  |
+| **Limit**: oracle and least transport | 28 | 61 | 140 | never |  |
+| Ratio to its limit: 130 alone | 1.40 | 2.99 | never | never |  |
+| The same: 69 beside traffic | 2.61 | never | never | never |  |
+| counting, of the found | 39 | 93 | 211 | 221 |  |
+| the oracle's, of the same | 25 | 55 | 139 | never |  |
+| mesh | 0.82 | 1.34 | 1.49 | 1.82 | 0.38 |
+| scoring | 0.74 | 1.33 | 1.96 | 2.02 | 0.00 |
+| commit | 1.29 | 2.59 | 3.86 | 4.07 | 0.59 |
+| report | 0.58 | 0.92 | 2.37 | 3.09 | 0.12 |
+| desk | 0.02 | 0.03 | 0.05 | 0.07 | 0.00 |
+| **Transport**, these five | 3.51 | 4.88 | 7.20 | 8.46 | 1.09 |
+
+Transport of all 5,210 decisions, in seconds.
+
+|  | p50 | p90 | p99 | Last | Least |
+| --- | --- | --- | --- | --- | --- |
+| mesh | 0.82 | 0.89 | 1.40 | 2.23 | 0.38 |
+| scoring | 0.37 | 1.07 | 1.59 | 15 | 0.00 |
+| commit | 1.16 | 2.15 | 3.83 | 6.10 | 0.59 |
+| report | 0.54 | 0.96 | 2.33 | 5.39 | 0.12 |
+| desk | 0.02 | 0.03 | 0.05 | 0.26 | 0.00 |
+| **Transport**, these five | 2.97 | 4.56 | 6.91 | 20 | 1.09 |
+
+Seconds from the end of a second until that share of the regions had passed a stage, as the median over the seconds; then over all region-seconds.
+
+|  | Half | 90% | 99% | Last | All: p50 | All: p90 | All: p99 | All: Last |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| appended | 0.82 | 0.90 | 1.49 | 2.19 | 0.82 | 0.89 | 1.52 | 9.81 |
+| scored | 0.88 | 4.54 | 15 | never | 0.88 | 4.46 | 17 | never |
+| committed | 1.50 | 2.29 | 3.43 | 6.18 | 1.50 | 2.29 | 3.50 | 21 |
+| finished | 1.55 | 4.55 | 15 | never | 1.55 | 4.48 | 17 | never |
+
+Percent of the time in which a node's resources were busy. It has 0.125 cores.
+
+|  | Mean | p50 | p90 | p99 | Last |
+| --- | --- | --- | --- | --- | --- |
+| Leaders: engine | 27 | 19 | 68 | 77 | 78 |
+| Leaders: other CPU | 12 | 12 | 13 | 14 | 15 |
+| Leaders: all CPU | 39 | 30 | 80 | 89 | 90 |
+| Leaders: radio | 51 | 50 | 57 | 64 | 74 |
+| Leaders: disk | 1.10 | 1.02 | 1.69 | 2.42 | 2.81 |
+| Followers: engine | 13 | 7.51 | 34 | 62 | 65 |
+| Followers: other CPU | 11 | 11 | 12 | 13 | 14 |
+| Followers: all CPU | 24 | 18 | 45 | 73 | 77 |
+| Followers: radio | 63 | 61 | 78 | 87 | 93 |
+| Followers: disk | 0.61 | 0.53 | 1.05 | 1.40 | 2.11 |
+
+Percent of the leaders' time, by what their oldest unfinished second waited for.
+
+| Regions | computing | disk | sending | followers | mesh | counting |
+| --- | --- | --- | --- | --- | --- | --- |
+| The fastest 90% | 26 | 1.17 | 28 | 19 | 25 | 0.94 |
+| The others | 88 | 0.39 | 6.61 | 2.72 | 1.94 | 0.05 |
+
+The last alarms.
+
+| Region: source | Oracle | Counting | Transport | Longest phase | Disturbed | Leader's engine, % | Its CPU, % | Its radio, % | Busiest radio, % | Unlogged, s | Leaders | Host's slowness | Strongest traffic, cps |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 115: (4398, 1718) from 2212 | 32 | never | never |  | yes | 59 | 73 | 55 | 88 | 7 | 1 | 1.71 | 1938 |
+| 115: (4220, 1871) from 2159 | 10 | never | never |  | yes | 56 | 70 | 57 | 88 | 7 | 1 | 1.71 | 1938 |
+| 180: (6228, 1663) from 2250 | 33 | never | never |  | yes | 73 | 86 | 66 | 87 | 90 | 1 | 1.77 | 95 |
+| 266: (1747, 5048) from 2183 | 40 | never | never |  | yes | 74 | 86 | 77 | 86 | 15 | 1 | 1.75 | 324 |
+| 17: (316, 3730) from 2188 | 100 | never | never |  | yes | 75 | 87 | 62 | 81 | 72 | 1 | 1.77 | 1125 |
+| 478: (7203, 7295) from 2130 | 102 | never | never |  | yes | 29 | 41 | 57 | 69 | 53 | 1 | 0.89 | 17 |
+| 269: (2120, 4865) from 2186 | 52 | never | never |  | yes | 72 | 84 | 65 | 87 | 26 | 1 | 1.70 | 324 |
+| 24: (404, 3864) from 2225 | 20 | never | never |  | yes | 64 | 74 | 52 | 87 | 72 | 1 | 0.89 | 1125 |
+| 195: (6724, 3364) from 2208 | 60 | never | never |  | no | 77 | 87 | 51 | 77 | 7 | 1 | 1.00 | 11 |
+| 459: (6163, 6783) from 2207 | 40 | never | never |  | yes | 70 | 82 | 65 | 81 | 8 | 1 | 1.08 | 42 |
+| 233: (7687, 3712) from 2233 | 20 | never | never |  | yes | 29 | 40 | 49 | 72 | 6 | 1 | 1.12 | 64 |
+| 445: (5037, 8701) from 2104 | 164 | never | never |  | no | 25 | 35 | 49 | 58 | 8 | 1 | 0.92 | 0 |
+
+The alarms with the longest transport.
+
+| Region: source | Oracle | Counting | Transport | Longest phase | Disturbed | Leader's engine, % | Its CPU, % | Its radio, % | Busiest radio, % | Unlogged, s | Leaders | Host's slowness | Strongest traffic, cps |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 159: (5439, 2217) from 2222 | 21 | 121 | 8.46 | commit | yes | 81 | 91 | 62 | 87 | 85 | 1 | 1.12 | 88 |
+| 353: (7774, 4749) from 2145 | 51 | 64 | 7.20 | commit | yes | 61 | 73 | 54 | 69 | 19 | 1 | 0.92 | 23 |
+| 459: (6045, 6928) from 2202 | 36 | 82 | 6.86 | commit | yes | 80 | 90 | 64 | 82 | 7 | 1 | 1.08 | 33 |
+| 200: (6955, 883) from 2113 | 7.00 | 59 | 6.24 | commit | yes | 48 | 61 | 65 | 70 | 7 | 1 | 1.71 | 28 |
+| 33: (1318, 340) from 2198 | 5.00 | 12 | 6.20 | commit | no | 64 | 77 | 64 | 71 | 81 | 1 | 1.79 | 95 |
+| 295: (2625, 5938) from 2238 | 25 | 27 | 6.05 | scoring | no | 47 | 63 | 69 | 82 | 7 | 1 | 1.79 | 53 |
+| 269: (1978, 5138) from 2153 | 18 | 57 | 5.88 | commit | yes | 79 | 92 | 70 | 84 | 8 | 1 | 1.70 | 324 |
+| 474: (7037, 8260) from 2102 | 73 | 112 | 5.75 | commit | yes | 77 | 89 | 64 | 83 | 6 | 1 | 0.89 | 3748 |
+| 19: (482, 1843) from 2246 | 12 | 134 | 5.73 | commit | yes | 76 | 88 | 56 | 84 | 65 | 1 | 1.75 | 472 |
+| 20: (534, 2168) from 2247 | 27 | 31 | 5.67 | commit | yes | 73 | 87 | 64 | 83 | 30 | 1 | 0.89 | 7 |
+| 39: (1290, 2478) from 2238 | 32 | 40 | 5.58 | report | no | 18 | 29 | 55 | 81 | 8 | 1 | 0.89 | 9 |
+| 12: (218, 1847) from 2150 | 28 | 185 | 5.35 | commit | yes | 75 | 86 | 57 | 72 | 35 | 1 | 0.92 | 472 |
+
+The last regions.
+
+| Region | Mean delay, s | Leader's engine, % | Its CPU, % | Its radio, % | Busiest radio, % | Unlogged, s | Leaders | Host's slowness | Strongest traffic, cps |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 103 | 93 | 34 | 43 | 53 | 70 | 24 | 3 | 1.79 | 0 |
+| 24 | 25 | 68 | 79 | 54 | 87 | 72 | 1 | 0.89 | 1125 |
+| 458 | 16 | 73 | 84 | 55 | 76 | 10 | 1 | 1.75 | 47 |
+| 19 | 14 | 78 | 89 | 55 | 86 | 65 | 1 | 1.75 | 472 |
+| 100 | 12 | 68 | 81 | 51 | 75 | 7 | 1 | 1.71 | 150 |
+| 266 | 12 | 74 | 86 | 73 | 87 | 15 | 1 | 1.75 | 324 |
+| 196 | 12 | 67 | 81 | 54 | 84 | 8 | 1 | 1.71 | 142 |
+| 17 | 11 | 77 | 89 | 62 | 80 | 72 | 1 | 1.77 | 1125 |
+| 459 | 10 | 74 | 85 | 64 | 83 | 8 | 1 | 1.08 | 42 |
+| 105 | 10 | 77 | 89 | 59 | 79 | 34 | 1 | 0.89 | 150 |
+| 466 | 10 | 67 | 80 | 57 | 71 | 10 | 1 | 1.71 | 27 |
+| 180 | 8.24 | 76 | 88 | 64 | 89 | 90 | 1 | 1.77 | 106 |
+
+No decision was wrong, and 160 of the 200 threats alarmed within 90 s (74 to 85%). A node's mean load was 106 to 117 B/s at the median and 192 B/s at most, and a reading cost 33.2 B.
+An incident's update reached the consoles in 124 ms at p50 and 485 ms at p99, against a target of 250 ms. The nodes scored 912 readings per CPU-second.
+
+**What stands in the way** of twice the limit, in the order of its cost:
+
+1. **Counting beside traffic.** A threat that is alone takes 1.4 times its limit at the median, and one beside traffic 2.6 times. Ten of the twelve listed misses were beside traffic. Their leaders were busy but mostly current,
+   so I attribute them to the statistics and to the searches that a backlog shortens. I did not separate the two; `benchmarks.slow_scoring --core-share 100` on those regions would. This limit ignores the traffic, so it is too low there.
+2. **The engine's CPU in the busiest tenth of the regions**, whose leaders compute 88% of the time. The cost is spread over the scene, the paths and the classifier, with no function above 12%.
+3. **Transport**, 3.5 s against 1.1 s. Nearly every second waits for the append deadline of 0.8 s. A decision then crosses the air twice, and its review takes 0.7 s on this CPU.
+
+The protocol's CPU (12% of a node) and the disk (1%) are not worth tuning for this metric. Region 103 had no traffic, but changed its leader twice and then stopped scoring for good. That is open.
+
+## Faults at full size
+
+The same load, with `benchmarks.multi_machine_history` recording about 50 concurrent readers, and a packet capture on every machine for the last 5 to 6 minutes. One run each. A power loss drops unsynced writes.
+
+- In run 1, three faults came 90 s apart, each on a sixth of the hosts: a power loss, a partition, and empty disks. Catch-up took so long that they overlapped in a region.
+- In the other runs, each region lost exactly one replica for about 35 s, at once: half by a power loss of a sixth of the hosts, a quarter by a partition, and a quarter by a power loss with an empty disk.
+  The runs at 10% loss also had a +60% front, which the checker's test of a source's detectability ignores.
+
+| | 1: 730aeedf, 2% loss | 2: d71935f1, 2% | 3: d71935f1, 10% |
+|---|---|---|---|
+| Seed | 5350100 | 5350200 | 5350200 |
+| Acknowledged readings; lost | 29.5 M; 0 | 32.6 M; 0 | 27.1 M; 0 |
+| Statuses; stale, or `clear` without a majority or over a source | 1.48 M; 0 | 1.54 M; 0 | 1.31 M; 0 |
+| Regions with unacknowledged readings at the end | 208 | 15 | 425 |
+| Threats found of 200; false alarms; sources with two ids | 162; 1; 2 | 183; 0; 1 | 82; 3; 1 |
+| Most regions at once with `no_quorum`, in samples 20 to 30 s apart | 170 | 102 | 480 |
+| Caught up after the power loss: p50; over 300 s, of 250 | 197 s; 29 | 93 s; 2 | 235 s; 68 |
+| Caught up from an empty disk: over 300 s, or not by the end | 176 of 250 | 10 of 125 | 99 of 125 |
+| Missed deadlines of all kinds | 377 | 16 | 296 |
+| Busiest node's mean, B/s | 187 (4 of the 12 hosts read) | 189 | 196 |
+| Bytes a reading | | 34.3 | 42.4 |
+
+- **A replica's return cost the quorum, not its loss.** In run 2, 7 regions had no quorum during the outage, and 102 a minute after it. Catch-up filled the leaders' radios.
+  No test had shown that, because they bring back one node beside healthy neighbors, without traffic.
+- The highest minute of any station in runs 2 and 3 was 202 B/s, within the one frame that may have begun before the window. One host of run 3 **failed** the capture's test, with 244 B/s in 10 s
+  against 225.5. The emulator sends a frame when it has arrived, so a stalled VM can bunch frames; I did not confirm that cause.
+- Run 3 crashed the engine in two regions, where a departure's window was empty. That is fixed.
+- In run 2 the checker also flagged two regions that were `clear` after half of their covered cells had become slow. One repeats without a radio, after an obstruction, so it is probably a learned yard. The checker's rule predates the traffic.
+- A node loaded one kernel only at its first use, which stalled it for 2.5 s. The warm-up's test had exempted every kernel that another kernel calls.
