@@ -53,3 +53,6 @@ Three tests fail. The fringe and the 80 m had an attempt each, which was not kep
 | The test of serial bursts waits for the backfill | Its deadline and assertion are the same, and fresh readings are meant to come first. |
 | The relay that forges acknowledgements stops before the drain | It also discards its child's frames, so nothing can arrive until then. |
 | The test of replaced decisions has a source | Without an incident, the desk takes nothing from the lost log. |
+
+**Expected failures that are not strict.** 22 marks of the engine's tests are not strict, so a fix can pass unnoticed. Eleven of their cases pass by chance while their causes are open, and
+a change of the engine can flip others. `experiments/strict_expected_failures.patch` sets `xfail_strict`, and exempts those eleven. Apply it once a full run with `-rX` on an unchanged engine lists no other.
