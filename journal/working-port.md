@@ -85,3 +85,6 @@ With those changes, on 24 seeds from 5050020, most of which had not been looked 
 **Two faults as a rival.** The oracle's corroboration is against one faulty detector, and the engine's also against two, at odds of 4.4 nats. Raising those odds by 4.5 nats
 between 30 and 250 s of age gave 137 of 160 lone sources in time, against 136 (`dry`, seeds from 5051000). But 41 of 100 adjacent pairs of
 counters that step up then alarmed, against 10, and groups of five broke their limit. It is in `experiments/two_faults_deadline.patch`.
+
+On fresh seeds the ratio is 96.7% ([figures](../docs/detection-figures.md#threats-among-other-sources)). What is left: faint threats are in time in 37 of 75 trials against the oracle's 48,
+and twice as many threats are missed for good. Those that were traced had evidence that levelled off below the threshold, mostly in rain. Wrong incidents were not worked on, and have nearly doubled since 0.4.0.
