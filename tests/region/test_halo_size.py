@@ -18,6 +18,7 @@ def test_a_long_history_arrives_whole_in_bounded_messages():
     radio = SimpleNamespace(
         get_backlog_bytes=lambda *_: 0,
         get_transmitter_backlog_bytes=lambda _: 0,
+        is_saturated=lambda _: False,
         append_tags=lambda _, data: data,
         send=lambda _, data, *__, **___: payloads.append(data),
     )
