@@ -11,6 +11,7 @@ import numpy as np
 from gammamesh.engine.arrays import Flags, Floats, Point
 from gammamesh.engine.contrast import Marginal
 from gammamesh.engine.geometry import Geometry, build_grid
+from gammamesh.engine.pacing import offer_pause
 from gammamesh.engine.parameters import PARAMETERS
 
 MAX_SOURCE_COUNT = 3
@@ -126,6 +127,7 @@ class MixtureFit:
         self, fixed: list[_Component], is_candidate: Flags, min_cps: float
     ) -> _Component | None:
         """Return the likeliest template beside `fixed`. No source is below `min_cps`."""
+        offer_pause()
         is_candidate = is_candidate.copy()
         distances_m = _compute_distances_m(self._centers, self._centers[[c.row for c in fixed]])
         is_candidate[: len(self._centers)] &= (distances_m >= self._separation_m).all(axis=1)
