@@ -242,7 +242,9 @@ An incident's update reached the consoles in 124 ms at p50 and 485 ms at p99, ag
 2. **The engine's CPU in the busiest tenth of the regions**, whose leaders compute 88% of the time. The cost is spread over the scene, the paths and the classifier, with no function above 12%.
 3. **Transport**, 3.5 s against 1.1 s. Nearly every second waits for the append deadline of 0.8 s. A decision then crosses the air twice, and its review takes 0.7 s on this CPU.
 
-The protocol's CPU (12% of a node) and the disk (1%) are not worth tuning for this metric. Region 103 had no traffic, but changed its leader twice and then stopped scoring for good. That is open.
+The protocol's CPU (12% of a node) and the disk (1%) are not worth tuning for this metric. 
+Region 103 had no traffic, but went through 20 terms and stopped scoring for good. Alone, it shows steps of up to 0.4 CPU-s in the removal test's mixture fit, which had no pause point. On a slow host that probably
+deposed each leader in turn. The fit now pauses between its components; no run at full size has confirmed that.
 
 ## Faults at full size
 
@@ -273,3 +275,17 @@ The same load, with `benchmarks.multi_machine_history` recording about 50 concur
 - Run 3 crashed the engine in two regions, where a departure's window was empty. That is fixed.
 - In run 2 the checker also flagged two regions that were `clear` after half of their covered cells had become slow. One repeats without a radio, after an obstruction, so it is probably a learned yard. The checker's rule predates the traffic.
 - A node loaded one kernel only at its first use, which stalled it for 2.5 s. The warm-up's test had exempted every kernel that another kernel calls.
+
+### After catch-up was made to yield
+
+Runs 2 and 3 were repeated at commit 5ddac034, on the seed and duration of the second table. **Their histories were not checked**, so these figures come only from the desk's statuses and the capture.
+
+| | 2% loss | 10% loss and a storm |
+|---|---|---|
+| Most regions at once with `no_quorum`, in samples 30 s apart (before) | 19 (102) | 219 (480) |
+| The same, about 270 s after the return | 2 | 132 |
+| Busiest node's mean; highest minute of any station, B/s | 187; 201 | 195; 202 |
+| Bytes a reading | 35.5 | 42.9 |
+| Engine faults | 0 | 0 |
+
+At 2% loss one host **failed** the capture's test narrowly, with 226.3 B/s in 10 s against 225.5. At 10% loss, a node down in every region at once is still too much: the surviving nodes' radios stay full.
