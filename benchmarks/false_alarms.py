@@ -19,8 +19,8 @@ import numpy as np
 from msgspec.structs import replace
 
 from gammamesh.engine import PAGE_S
-from gammamesh.engine.alarm_test import AlarmTest
-from gammamesh.engine.state_codec import encode_state
+from gammamesh.engine.detection.alarm_test import AlarmTest
+from gammamesh.engine.state.codec import encode_state
 from gammamesh.evaluation.composed.campaigns import GROUND_TRUTHS, compose_scenario
 from gammamesh.model.config.detection import DetectionConfig
 from gammamesh.replay.network import OfflineNetwork, calibrate_regions

@@ -25,12 +25,12 @@ from gammamesh.model.config import Config
 from gammamesh.model.decision import Decision
 from gammamesh.model.site import RegionLayout
 from gammamesh.protocol.codec.packed import TIME_BITS, PackedReadings
-from gammamesh.region.appender import MAX_SCORING_LAG_S, SCORING_WAIT_S
-from gammamesh.region.engine_checkpoint import EngineCheckpoint
-from gammamesh.region.entries import ScoringLag
-from gammamesh.region.jobs import JobQueue, Scheduler
-from gammamesh.region.scoring import LogSegment, Scorer
-from gammamesh.region.scoring_queue import ScoringQueue
+from gammamesh.region.ingest.appender import MAX_SCORING_LAG_S, SCORING_WAIT_S
+from gammamesh.region.log.entries import ScoringLag
+from gammamesh.region.scoring.engine_checkpoint import EngineCheckpoint
+from gammamesh.region.scoring.jobs import JobQueue, Scheduler
+from gammamesh.region.scoring.queue import ScoringQueue
+from gammamesh.region.scoring.scorer import LogSegment, Scorer
 from gammamesh.runtime.kernels import load_kernels
 from gammamesh.simulator.ground_truth.scenario import Scenario
 from gammamesh.simulator.ground_truth.world import World

@@ -18,9 +18,9 @@ from gammamesh.consensus.types import Entry, Write
 from gammamesh.model.config.storage import StorageConfig
 from gammamesh.model.reading import LogPosition
 from gammamesh.protocol.codec.packed import pack_readings
-from gammamesh.region.archive import read_archived_readings
-from gammamesh.region.ledger import Ledger
-from gammamesh.region.store import SEGMENT_ENTRY_COUNT, Checkpoint, Keyframe, RegionWrite
+from gammamesh.region.log.archive import read_archived_readings
+from gammamesh.region.log.received_ranges import Ledger
+from gammamesh.region.log.store import SEGMENT_ENTRY_COUNT, Checkpoint, Keyframe, RegionWrite
 from gammamesh.storage.database import FILE_NAME, NodeDatabase
 
 DETECTOR_COUNT = 100

@@ -11,7 +11,7 @@ from pathlib import Path
 from unittest.mock import patch
 
 from benchmarks.storage import CONFIG, generate_writes, measure_commits
-from gammamesh.region.store import RegionWrite
+from gammamesh.region.log.store import RegionWrite
 from gammamesh.storage import sqlite_file
 from gammamesh.storage.database import NodeDatabase
 from gammamesh.storage.sqlite_file import FileFormat, SqliteFile

@@ -74,7 +74,7 @@ def install_worker():
     from greenlet import GreenletExit
 
     from gammamesh.engine import PAUSE_HANDLER, offer_pause
-    from gammamesh.region import scoring
+    from gammamesh.region.scoring import scorer as scoring
     from gammamesh.runtime import node
 
     worker, keys = SimpleNamespace(connection=None, is_awaited=False), itertools.count()

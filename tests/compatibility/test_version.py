@@ -4,7 +4,7 @@ import tomllib
 from pathlib import Path
 
 from gammamesh.desk.store import database as store
-from gammamesh.engine import state_codec
+from gammamesh.engine.state import codec as state_codec
 from gammamesh.storage import database
 
 

@@ -18,7 +18,7 @@ from gammamesh.model.errors import InputError
 from gammamesh.model.reading import NO_READING
 from gammamesh.planning.deployment.plan_files import write_calibration, write_deployment
 from gammamesh.planning.deployment.planner import plan_deployment
-from gammamesh.region.store import RegionWrite
+from gammamesh.region.log.store import RegionWrite
 from gammamesh.replay.network import OfflineNetwork, calibrate_regions
 from gammamesh.simulator.ground_truth.layouts import generate_site
 from gammamesh.simulator.ground_truth.scenario import Scenario, SourceTruth

@@ -13,7 +13,7 @@ from gammamesh.engine import LEAD_S, recompute_sources
 from gammamesh.model.citations import attach_citations, find_citation
 from gammamesh.model.decision import Cause, EndedIncident, EndReason, Verdict
 from gammamesh.model.reading import NO_READING
-from gammamesh.region.timeline import correct_decision
+from gammamesh.region.clock.timeline import correct_decision
 from tests.desk.scripted_desk import build_decision, build_source
 from tests.engine.synthetic import CONFIG, START_S, SyntheticSite
 

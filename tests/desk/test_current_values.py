@@ -17,7 +17,7 @@ from gammamesh.desk.types.revisions import decode_revision, encode_revision
 from gammamesh.model.decision import Cause, Reason, Verdict
 from gammamesh.model.status import DetectorFault
 from gammamesh.protocol.codec.packed import pack_readings
-from gammamesh.region.silence import SilenceTracker
+from gammamesh.region.ingest.silence import SilenceTracker
 from tests.desk.scripted_desk import CREDENTIALS, HEALTHY, build_decision, build_source, wait_until
 from tests.desk.test_conditions import STATUS
 from tests.desk.test_link import LAYOUT, SLOT_COUNT, Cluster

@@ -15,9 +15,9 @@ from msgspec.structs import replace
 
 from gammamesh.desk.api.acceptances import build_incident_fields
 from gammamesh.desk.types.limits import KnownSourceLimits
-from gammamesh.engine.state import build_empty_state
-from gammamesh.engine.state_codec import decode_state, encode_state
-from gammamesh.engine.track import TrackState
+from gammamesh.engine.state.codec import decode_state, encode_state
+from gammamesh.engine.state.structures import build_empty_state
+from gammamesh.engine.tracking.track import TrackState
 from gammamesh.model.decision import EndReason, Reason
 from gammamesh.protocol.codec.decision_codec import decode_decision, encode_decision
 from tests.desk.virtual_desk import VirtualDesk

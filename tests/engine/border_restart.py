@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from gammamesh.engine import RegionMonitor, calibrate_region
 from gammamesh.model.reading import NO_READING
-from gammamesh.region.halo_subscriber import DROP_TIMEOUT_S
+from gammamesh.region.halo.subscriber import DROP_TIMEOUT_S
 from tests.engine.builders.acceptances import accept_source
 from tests.engine.synthetic import CONFIG, START_S, SyntheticSite, build_layout
 

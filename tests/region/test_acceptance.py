@@ -6,7 +6,7 @@ from msgspec.structs import replace
 from gammamesh.engine import RegionMonitor
 from gammamesh.evaluation.simulation.measurements import start_cluster
 from gammamesh.model.decision import Acceptance
-from gammamesh.region.store import SEGMENT_ENTRY_COUNT
+from gammamesh.region.log.store import SEGMENT_ENTRY_COUNT
 
 ACCEPTANCE = Acceptance(key=2**32 - 1, x_m=50.25, y_m=60.5, radius_m=25.0, time_s=3610)
 REVOCATION = replace(ACCEPTANCE, is_revoked=True)

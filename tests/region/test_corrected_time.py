@@ -22,7 +22,7 @@ from gammamesh.model.decision import BatchReference, Citation, Decision, Reason,
 from gammamesh.model.record import build_decision_record
 from gammamesh.protocol.codec.decision_codec import decode_decision, encode_decision
 from gammamesh.protocol.codec.packed import TIME_MASK
-from gammamesh.region.timeline import CURRENT_DATING, Correction, Timeline, correct_decision
+from gammamesh.region.clock.timeline import CURRENT_DATING, Correction, Timeline, correct_decision
 from gammamesh.runtime.archive_reader import ArchiveReader
 from gammamesh.runtime.export import write_export
 from tests.region.test_region_time import (

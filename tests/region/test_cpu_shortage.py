@@ -5,7 +5,7 @@ from random import Random
 import pytest
 
 from gammamesh.consensus.limits import SizeLimits
-from gammamesh.engine.history import History
+from gammamesh.engine.background.history import History
 from gammamesh.engine.monitor import RegionMonitor
 from gammamesh.engine.pacing import offer_pause
 from gammamesh.evaluation.simulation.measurements import (
@@ -16,10 +16,10 @@ from gammamesh.evaluation.simulation.measurements import (
 )
 from gammamesh.evaluation.simulation.node_process import NodeProcess
 from gammamesh.model.decision import Cause, Reason, Verdict
-from gammamesh.region.appender import MAX_SCORING_LAG_S
-from gammamesh.region.engine_checkpoint import decode_engine_checkpoint
-from gammamesh.region.entries import is_lag_entry
-from gammamesh.region.store import SEGMENT_ENTRY_COUNT
+from gammamesh.region.ingest.appender import MAX_SCORING_LAG_S
+from gammamesh.region.log.entries import is_lag_entry
+from gammamesh.region.log.store import SEGMENT_ENTRY_COUNT
+from gammamesh.region.scoring.engine_checkpoint import decode_engine_checkpoint
 from gammamesh.simulator.ground_truth.scenario import SourceTruth
 
 STEP_S = 0.2

@@ -7,7 +7,7 @@ from hypothesis import strategies as st
 
 from gammamesh.model.errors import ProtocolError
 from gammamesh.protocol.codec.packed import pack_readings, unpack_readings
-from gammamesh.region.forward_stream import Forward, ForwardDecoder, ForwardEncoder
+from gammamesh.region.ingest.forward_stream import Forward, ForwardDecoder, ForwardEncoder
 
 slots, ages_s = st.integers(0, 8), st.integers(0, 15)
 seconds = st.tuples(

@@ -4,14 +4,14 @@ from random import Random
 
 import msgspec
 
-from gammamesh.engine.evidence import convert_to_source
-from gammamesh.engine.fit import Estimate
+from gammamesh.engine.detection.fit import Estimate
+from gammamesh.engine.incidents.evidence import convert_to_source
 from gammamesh.evaluation.simulation.measurements import plant_source
 from gammamesh.model.decision import Acceptance
 from gammamesh.model.neighbor_context import NeighborContext
 from gammamesh.protocol.codec.halo_messages import UPDATE_DECODER, HaloUpdate, PinCursor
-from gammamesh.region.halo_context import decode_context, encode_context
-from gammamesh.region.scoring import Scorer
+from gammamesh.region.halo.context import decode_context, encode_context
+from gammamesh.region.scoring.scorer import Scorer
 from tests.engine.builders.acceptances import accept_source
 
 from .test_acceptance import log_acceptance

@@ -9,9 +9,9 @@ from gammamesh.evaluation.simulation.cluster import Cluster
 from gammamesh.model.config.radio import RadioConfig
 from gammamesh.model.reading import LogPosition
 from gammamesh.protocol.codec.packed import pack_readings, unpack_readings
-from gammamesh.region.halo_journal import HaloJournal
-from gammamesh.region.scoring import Scorer
-from gammamesh.region.store import SEGMENT_ENTRY_COUNT, Checkpoint, RegionWrite
+from gammamesh.region.halo.journal import HaloJournal
+from gammamesh.region.log.store import SEGMENT_ENTRY_COUNT, Checkpoint, RegionWrite
+from gammamesh.region.scoring.scorer import Scorer
 from gammamesh.simulator.ground_truth.scenario import SourceTruth
 from tests.region.test_region_time import TWO_REGIONS
 

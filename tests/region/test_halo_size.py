@@ -5,9 +5,9 @@ from types import SimpleNamespace
 from gammamesh.model.address import get_replica_address
 from gammamesh.protocol.codec.halo_messages import HALO_HEADER, HaloRequest, PinCursor
 from gammamesh.protocol.codec.packed import pack_readings, unpack_readings
-from gammamesh.region import halo_publisher
-from gammamesh.region.ledger import Ledger
-from gammamesh.region.recent_codec import decode_recent
+from gammamesh.region.halo import publisher as halo_publisher
+from gammamesh.region.ingest.recent_codec import decode_recent
+from gammamesh.region.log.received_ranges import Ledger
 from tests.region.test_region_time import TWO_REGIONS, start_cluster
 
 ENTRY_READING_COUNT = 64

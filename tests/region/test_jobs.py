@@ -6,7 +6,7 @@ from hypothesis import strategies as st
 
 from gammamesh.engine.pacing import get_backlog_s, offer_pause
 from gammamesh.evaluation.simulation.cpu import ChargingScheduler
-from gammamesh.region.jobs import FAIR_SLICE_PERIOD, SLICE_S, JobQueue
+from gammamesh.region.scoring.jobs import FAIR_SLICE_PERIOD, SLICE_S, JobQueue
 
 
 def create_scheduler(step_duration_s):

@@ -6,8 +6,8 @@ import pytest
 
 from gammamesh.model.decision import Reason
 from gammamesh.protocol.codec.packed import pack_readings
-from gammamesh.region.engine_checkpoint import EngineCheckpoint
-from gammamesh.region.scoring import LogSegment, Scorer
+from gammamesh.region.scoring.engine_checkpoint import EngineCheckpoint
+from gammamesh.region.scoring.scorer import LogSegment, Scorer
 from tests.engine.synthetic import CONFIG, START_S, SyntheticSite
 
 ONSET_S = START_S + 170

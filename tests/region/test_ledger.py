@@ -5,7 +5,7 @@ from hypothesis import strategies as st
 
 from gammamesh.model.reading import NO_READING
 from gammamesh.protocol.codec.packed import pack_readings
-from gammamesh.region.ledger import Ledger
+from gammamesh.region.log.received_ranges import Ledger
 
 slots = st.integers(0, 5)
 steps = st.tuples(

@@ -11,13 +11,13 @@ from msgspec.structs import replace
 from gammamesh.audit.evidence import Evidence
 from gammamesh.audit.verification import verify_readings
 from gammamesh.engine import Geometry, restate_decision
-from gammamesh.engine.evidence import CitedReadings, build_citation
+from gammamesh.engine.incidents.evidence import CitedReadings, build_citation
 from gammamesh.evaluation.simulation.measurements import start_cluster
 from gammamesh.model.citations import attach_citations, resolve_citations
 from gammamesh.model.decision import Reason
 from gammamesh.model.reading import NO_READING
 from gammamesh.protocol.codec.decision_codec import decode_decision, encode_decision
-from gammamesh.region.timeline import correct_decision
+from gammamesh.region.clock.timeline import correct_decision
 from gammamesh.simulator.ground_truth.scenario import SourceTruth
 from tests.engine.builders.incidents import restart_monitor
 from tests.engine.synthetic import CONFIG, START_S, SyntheticSite

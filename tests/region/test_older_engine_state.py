@@ -6,8 +6,8 @@ from gammamesh.evaluation.simulation.cluster import Cluster
 from gammamesh.evaluation.simulation.site import SiteSpec
 from gammamesh.model.config.radio import RadioConfig
 from gammamesh.model.decision import Verdict
-from gammamesh.region.scoring import Scorer
-from gammamesh.region.store import SEGMENT_ENTRY_COUNT
+from gammamesh.region.log.store import SEGMENT_ENTRY_COUNT
+from gammamesh.region.scoring.scorer import Scorer
 from gammamesh.simulator.ground_truth.scenario import SourceTruth
 
 

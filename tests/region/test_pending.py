@@ -3,9 +3,9 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from gammamesh.protocol.codec.packed import join_readings, pack_readings, unpack_readings
-from gammamesh.region.budget import INITIAL_BYTES_PER_READING, ReadingBudget
-from gammamesh.region.ledger import Ledger
-from gammamesh.region.pending import MAX_BACKFILL_COUNT, PendingReadings
+from gammamesh.region.ingest.budget import INITIAL_BYTES_PER_READING, ReadingBudget
+from gammamesh.region.ingest.pending import MAX_BACKFILL_COUNT, PendingReadings
+from gammamesh.region.log.received_ranges import Ledger
 
 NOW_S = 1000
 keys = st.tuples(st.integers(0, 4), st.integers(NOW_S - 120, NOW_S))

@@ -9,9 +9,9 @@ from gammamesh.evaluation.simulation.cluster import Cluster
 from gammamesh.model.config.radio import RadioConfig
 from gammamesh.model.config.storage import StorageConfig
 from gammamesh.protocol.codec.halo_messages import PinCursor, PinUpdate
-from gammamesh.region.pins import MAX_DECISION_COUNT, PinTracker, build_pin_update
-from gammamesh.region.store import Keyframe, RegionWrite
-from gammamesh.region.timeline import Correction, Timeline
+from gammamesh.region.clock.timeline import Correction, Timeline
+from gammamesh.region.log.pins import MAX_DECISION_COUNT, PinTracker, build_pin_update
+from gammamesh.region.log.store import Keyframe, RegionWrite
 from gammamesh.simulator.ground_truth.scenario import SourceTruth
 from tests.region.test_region_time import TWO_REGIONS
 from tests.storage.test_archive import create_history

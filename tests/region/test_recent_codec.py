@@ -12,8 +12,8 @@ from gammamesh.model.reading import MAX_COUNT
 from gammamesh.protocol.codec import count_requests, parity
 from gammamesh.protocol.codec.count_requests import CountReply, CountRequest
 from gammamesh.protocol.codec.packed import pack_floors, pack_readings, unpack_readings
-from gammamesh.region.ledger import Ledger
-from gammamesh.region.recent_codec import RecentBlock, decode_recent, encode_recent
+from gammamesh.region.ingest.recent_codec import RecentBlock, decode_recent, encode_recent
+from gammamesh.region.log.received_ranges import Ledger
 from gammamesh.region.warmup import compile_log_kernels
 
 TIME_S = 1_800_000_000

@@ -17,8 +17,8 @@ from gammamesh.model.decision import Verdict
 from gammamesh.protocol.codec.packed import unpack_readings
 from gammamesh.protocol.link.host import TICKS_PER_S
 from gammamesh.protocol.mesh.gateway import BAD_CLOCK_TIMEOUT_S
-from gammamesh.region import clock
-from gammamesh.region.archive import list_stored_spans, read_stored_readings
+from gammamesh.region.clock import log_clock as clock
+from gammamesh.region.log.archive import list_stored_spans, read_stored_readings
 from gammamesh.runtime.clock import SiteClock
 
 ONE_REGION = SiteSpec(9, 9, node_link_count=1)

@@ -14,11 +14,11 @@ from gammamesh.model.config.radio import RadioConfig
 from gammamesh.model.config.storage import StorageConfig
 from gammamesh.model.errors import ProtocolError
 from gammamesh.protocol.link.port import Radio
-from gammamesh.region.archive import read_archived_readings
-from gammamesh.region.log_prefix import LogPrefix
+from gammamesh.region.log.archive import read_archived_readings
+from gammamesh.region.log.repair import ArchiveRepair
+from gammamesh.region.log.store import SEGMENT_ENTRY_COUNT, ArchiveGaps, RegionWrite
 from gammamesh.region.messages import REPAIR
-from gammamesh.region.repair import ArchiveRepair
-from gammamesh.region.store import SEGMENT_ENTRY_COUNT, ArchiveGaps, RegionWrite
+from gammamesh.region.scoring.log_prefix import LogPrefix
 from gammamesh.storage.database import NodeDatabase
 from tests.protocol.link.network import Network
 from tests.storage.history import History

@@ -4,7 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from gammamesh.engine import RegionMonitor
-from gammamesh.engine.publisher import Publisher
+from gammamesh.engine.incidents.publisher import Publisher
 from gammamesh.evaluation.simulation.measurements import (
     find_alarm_delay_s,
     is_acknowledged_through,
@@ -12,8 +12,8 @@ from gammamesh.evaluation.simulation.measurements import (
 )
 from gammamesh.model.decision import BatchReference, Cause, Reason, Verdict
 from gammamesh.model.status import EngineHealth
-from gammamesh.region.log_prefix import LogPrefix
-from gammamesh.region.scoring import MAX_REPLAY_SEGMENT_COUNT, MAX_RETRY_DELAY_S, Scorer
+from gammamesh.region.scoring.log_prefix import LogPrefix
+from gammamesh.region.scoring.scorer import MAX_REPLAY_SEGMENT_COUNT, MAX_RETRY_DELAY_S, Scorer
 from gammamesh.simulator.ground_truth.scenario import SourceTruth
 
 

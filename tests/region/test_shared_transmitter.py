@@ -12,7 +12,7 @@ from gammamesh.model.config.radio import RadioConfig
 from gammamesh.model.errors import ProtocolError
 from gammamesh.protocol.codec.halo_messages import HaloUpdate, PinCursor
 from gammamesh.region import messages
-from gammamesh.region.halo_journal import HaloJournal
+from gammamesh.region.halo.journal import HaloJournal
 
 ONE_REGION = SiteSpec(64, seed=100)
 TWO_REGIONS = SiteSpec(16, 8, 3, node_link_count=1, seed=3)

@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from gammamesh.model.reading import LogPosition
 from gammamesh.protocol.codec.desk_messages import Commit, WitnessedCommits
-from gammamesh.region.commit_tags import CommitTagger
+from gammamesh.region.reports.commit_tags import CommitTagger
 from tests.region.test_log_gap import (
     LOG_GAP,
     has_leader,

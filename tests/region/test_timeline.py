@@ -3,7 +3,7 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from gammamesh.protocol.codec.packed import pack_readings, unpack_readings
-from gammamesh.region.timeline import Dating, Timeline, correct_decision
+from gammamesh.region.clock.timeline import Dating, Timeline, correct_decision
 from tests.protocol.codec.test_decision_codec import DECISIONS
 
 START_S = 1_000_000

@@ -20,7 +20,7 @@ from gammamesh.importers.site_file import read_site, write_site
 from gammamesh.model.decision import Verdict
 from gammamesh.model.errors import InputError
 from gammamesh.planning.deployment.master import read_master
-from gammamesh.region.store import RegionWrite
+from gammamesh.region.log.store import RegionWrite
 from gammamesh.replay.network import OfflineNetwork, calibrate_regions
 from gammamesh.simulator.ground_truth.scenario import Scenario, SourceTruth
 from gammamesh.simulator.ground_truth.world import World
@@ -154,7 +154,9 @@ def test_history_spans_a_split_and_a_move(nodes, tmp_path, monkeypatch):
     nodes.append_counts(FIRST_S, before)
     site = edit_site(SITE, d0=(5, 5), gate=(20, 20))
     write_site(tmp_path / "site.csv", site)
-    monkeypatch.setattr("gammamesh.runtime.inheritance.transfer_state", lambda state, *_: state)
+    monkeypatch.setattr(
+        "gammamesh.runtime.split_state_transfer.transfer_state", lambda state, *_: state
+    )
     run_gammamesh("plan site.csv plan --revise --split 1 --nodes .")
     after = draw_counts(30, site)
     nodes.append_counts(FIRST_S + 70, after, site)

@@ -15,9 +15,9 @@ from gammamesh.planning.deployment.plan_files import write_calibration
 from gammamesh.planning.deployment.planner import plan_network
 from gammamesh.planning.topology.revision import revise_network
 from gammamesh.protocol.codec.decision_codec import encode_decision
-from gammamesh.region.engine_checkpoint import EngineCheckpoint, encode_engine_checkpoint
-from gammamesh.region.store import Checkpoint
-from gammamesh.runtime.inheritance import inherit_states, select_state
+from gammamesh.region.log.store import Checkpoint
+from gammamesh.region.scoring.engine_checkpoint import EngineCheckpoint, encode_engine_checkpoint
+from gammamesh.runtime.split_state_transfer import inherit_states, select_state
 from gammamesh.storage.database import NodeDatabase
 from tests.desk.scripted_desk import build_source
 from tests.engine.synthetic import CONFIG, SyntheticSite
@@ -38,7 +38,7 @@ def list_inherited_states(directory):
 
 def test_checkpoint_is_preferred_to_the_calibration_and_one_is_required(tmp_path, monkeypatch):
     monkeypatch.setattr(
-        "gammamesh.runtime.inheritance.transfer_state",
+        "gammamesh.runtime.split_state_transfer.transfer_state",
         lambda state, old, new: b"%s %d>%d" % (state, old.region, new.region),
     )
     identity = f"{NETWORK.derive_deployment_id()}/node-1"

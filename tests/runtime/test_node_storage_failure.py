@@ -10,8 +10,8 @@ import pytest
 
 from gammamesh.consensus.types import Write
 from gammamesh.evaluation.simulation.site import SiteSpec, prepare_site
-from gammamesh.region.jobs import JobQueue, Scheduler
-from gammamesh.region.store import RegionWrite
+from gammamesh.region.log.store import RegionWrite
+from gammamesh.region.scoring.jobs import JobQueue, Scheduler
 from gammamesh.runtime import node
 from gammamesh.runtime.clock import SiteClock
 from gammamesh.runtime.slices import LoopScheduler

@@ -7,8 +7,8 @@ from gammamesh.model.decision import BatchReference, Decision, Reason, Verdict
 from gammamesh.model.reading import LogPosition
 from gammamesh.protocol.codec.decision_codec import encode_decision
 from gammamesh.protocol.codec.packed import pack_readings
-from gammamesh.region.ledger import Ledger
-from gammamesh.region.store import Checkpoint, Keyframe, RegionWrite
+from gammamesh.region.log.received_ranges import Ledger
+from gammamesh.region.log.store import Checkpoint, Keyframe, RegionWrite
 
 
 def create_decision(sequence, verdict=Verdict.CLEAR, region=0, **fields):

@@ -4,8 +4,8 @@ from hypothesis import strategies as st
 
 from gammamesh.model.config.storage import StorageConfig
 from gammamesh.model.intervals import subtract_intervals
-from gammamesh.region.archive import read_archived_readings
-from gammamesh.region.store import ArchiveGaps, Keyframe, RegionWrite
+from gammamesh.region.log.archive import read_archived_readings
+from gammamesh.region.log.store import ArchiveGaps, Keyframe, RegionWrite
 from gammamesh.storage.database import NodeDatabase
 from tests.storage.history import History
 

@@ -19,8 +19,8 @@ from gammamesh.consensus.types import Entry, Snapshot, Write
 from gammamesh.model.config.storage import StorageConfig
 from gammamesh.model.errors import InputError
 from gammamesh.model.reading import LogPosition
-from gammamesh.region.archive import read_archived_readings
-from gammamesh.region.store import Checkpoint, Keyframe, RegionWrite, decode_segment
+from gammamesh.region.log.archive import read_archived_readings
+from gammamesh.region.log.store import Checkpoint, Keyframe, RegionWrite, decode_segment
 from gammamesh.storage.backup import COPY_STATEMENT
 from gammamesh.storage.database import FILE_NAME, NodeDatabase
 from gammamesh.storage.errors import CorruptStorageError, DiskFullError, StorageError

@@ -13,7 +13,7 @@ from gammamesh.audit.verification import verify_readings
 from gammamesh.model.citations import attach_citations
 from gammamesh.model.decision import Citation, Decision
 from gammamesh.model.reading import Reading
-from gammamesh.region.timeline import Dating, correct_decision
+from gammamesh.region.clock.timeline import Dating, correct_decision
 
 RangeReader = Callable[[ReadingRange, Dating], Awaitable[list[Reading]]]
 DecisionReader = Callable[[int], Awaitable[Decision]]

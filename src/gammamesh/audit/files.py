@@ -14,8 +14,8 @@ from gammamesh.model.errors import InputError
 from gammamesh.model.plan import ProcessPlan
 from gammamesh.model.reading import Reading
 from gammamesh.protocol.codec.packed import unpack_readings
-from gammamesh.region.archive import map_owner_slots, read_stored_readings
-from gammamesh.region.timeline import Dating
+from gammamesh.region.clock.timeline import Dating
+from gammamesh.region.log.archive import map_owner_slots, read_stored_readings
 from gammamesh.storage.node_directories import NodeDirectories
 
 

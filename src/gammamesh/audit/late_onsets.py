@@ -3,7 +3,7 @@
 from gammamesh.audit.unlisted_sources import LogReader, find_first_sequence
 from gammamesh.engine import LEAD_S
 from gammamesh.model.decision import Cause, Decision, Verdict
-from gammamesh.region.timeline import correct_decision
+from gammamesh.region.clock.timeline import correct_decision
 
 MAX_TOLERATED_DELAY_S = LEAD_S // 2
 """With an onset that is late by at most this, enough of the LEAD_S before it lack the source."""

@@ -23,7 +23,7 @@ from gammamesh.engine import LEAD_S
 from gammamesh.model.citations import list_uniform_batches
 from gammamesh.model.errors import InputError
 from gammamesh.planning.deployment.plan_files import read_calibration, read_desk_plan
-from gammamesh.region.archive import read_last_time_s
+from gammamesh.region.log.archive import read_last_time_s
 from gammamesh.storage.node_directories import NodeDirectories
 
 FETCH_TIMEOUT_S = 3600.0

@@ -57,9 +57,9 @@ from gammamesh.planning.topology.network import (
     list_active_specs,
 )
 from gammamesh.planning.topology.revision import Changes, revise_network
-from gammamesh.runtime.inheritance import inherit_states
 from gammamesh.runtime.preparation import SiteInputs, calibrate_cluster
 from gammamesh.runtime.resources import PortAllocator, count_cores
+from gammamesh.runtime.split_state_transfer import inherit_states
 
 MAX_UNFORCED_SHARE = 0.1
 """Retiring or moving more of the detectors suggests the wrong site file."""

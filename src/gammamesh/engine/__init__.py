@@ -13,26 +13,26 @@ from typing import TYPE_CHECKING
 _EXPORTS = {
     "arrays": ("Counts", "Floats", "Indexes"),
     "audit": ("LEAD_S", "Recomputation", "find_group_onset_s", "recompute_sources"),
-    "background": ("CALIBRATION_S", "redate_state"),
-    "calibration_merging": ("merge_calibrations",),
-    "calibration_peaks": ("CalibrationPeak", "find_calibration_peaks", "merge_peaks"),
-    "cell_classes": ("SILENCE_S",),
+    "background.calibration_merging": ("merge_calibrations",),
+    "background.calibration_peaks": ("CalibrationPeak", "find_calibration_peaks", "merge_peaks"),
+    "background.learning": ("CALIBRATION_S", "redate_state"),
+    "background.readings": ("LATE_S", "PAGE_S"),
+    "background.succession": ("MAX_CORRECTION_M",),
     "counters.blocks": ("Block", "judge_blocks"),
     "counters.calibration": ("clean_calibration",),
     "counters.codes": ("CATCH_UP", "COPIED", "USED", "Codes"),
     "counters.copies": ("find_cycles",),
     "counters.diagnosis": ("Finding", "is_beside_source", "list_findings"),
-    "coverage": ("CellClass", "Coverage", "compute_coverage"),
-    "evidence": ("ESTIMATE_WINDOW_S",),
+    "detection.quarantine": ("LISTED_S",),
     "geometry": ("Geometry",),
+    "incidents.evidence": ("ESTIMATE_WINDOW_S",),
+    "incidents.publisher": ("mark_outage", "restate_decision"),
     "logged_paths": ("LoggedPath",),
     "monitor": ("RegionMonitor", "calibrate_region", "transfer_state"),
     "offline": ("CHUNK_S", "find_sources", "read_levels", "trace_background"),
     "pacing": ("BACKLOG_READER", "PAUSE_HANDLER", "LogGate", "offer_pause"),
-    "publisher": ("mark_outage", "restate_decision"),
-    "quarantine": ("LISTED_S",),
-    "readings": ("LATE_S", "PAGE_S"),
-    "succession": ("MAX_CORRECTION_M",),
+    "verdict.cell_classes": ("SILENCE_S",),
+    "verdict.coverage": ("CellClass", "Coverage", "compute_coverage"),
     "warmup": ("compile_kernels",),
 }
 """The exported names of each module."""
@@ -40,30 +40,30 @@ _EXPORTS = {
 if TYPE_CHECKING:
     from gammamesh.engine.arrays import Counts, Floats, Indexes
     from gammamesh.engine.audit import LEAD_S, Recomputation, find_group_onset_s, recompute_sources
-    from gammamesh.engine.background import CALIBRATION_S, redate_state
-    from gammamesh.engine.calibration_merging import merge_calibrations
-    from gammamesh.engine.calibration_peaks import (
+    from gammamesh.engine.background.calibration_merging import merge_calibrations
+    from gammamesh.engine.background.calibration_peaks import (
         CalibrationPeak,
         find_calibration_peaks,
         merge_peaks,
     )
-    from gammamesh.engine.cell_classes import SILENCE_S
+    from gammamesh.engine.background.learning import CALIBRATION_S, redate_state
+    from gammamesh.engine.background.readings import LATE_S, PAGE_S
+    from gammamesh.engine.background.succession import MAX_CORRECTION_M
     from gammamesh.engine.counters.blocks import Block, judge_blocks
     from gammamesh.engine.counters.calibration import clean_calibration
     from gammamesh.engine.counters.codes import CATCH_UP, COPIED, USED, Codes
     from gammamesh.engine.counters.copies import find_cycles
     from gammamesh.engine.counters.diagnosis import Finding, is_beside_source, list_findings
-    from gammamesh.engine.coverage import CellClass, Coverage, compute_coverage
-    from gammamesh.engine.evidence import ESTIMATE_WINDOW_S
+    from gammamesh.engine.detection.quarantine import LISTED_S
     from gammamesh.engine.geometry import Geometry
+    from gammamesh.engine.incidents.evidence import ESTIMATE_WINDOW_S
+    from gammamesh.engine.incidents.publisher import mark_outage, restate_decision
     from gammamesh.engine.logged_paths import LoggedPath
     from gammamesh.engine.monitor import RegionMonitor, calibrate_region, transfer_state
     from gammamesh.engine.offline import CHUNK_S, find_sources, read_levels, trace_background
     from gammamesh.engine.pacing import BACKLOG_READER, PAUSE_HANDLER, LogGate, offer_pause
-    from gammamesh.engine.publisher import mark_outage, restate_decision
-    from gammamesh.engine.quarantine import LISTED_S
-    from gammamesh.engine.readings import LATE_S, PAGE_S
-    from gammamesh.engine.succession import MAX_CORRECTION_M
+    from gammamesh.engine.verdict.cell_classes import SILENCE_S
+    from gammamesh.engine.verdict.coverage import CellClass, Coverage, compute_coverage
     from gammamesh.engine.warmup import compile_kernels
 else:
 

@@ -12,21 +12,21 @@ from msgspec.structs import replace
 from scipy.optimize import lsq_linear
 
 from gammamesh.engine.arrays import Flags, Floats, Indexes
+from gammamesh.engine.background.sizes import infer_sizes
+from gammamesh.engine.background.smoother import FIELD, MAX_DRIFT_S, REFERENCE, predict_rates
 from gammamesh.engine.counters.calibration import clean_calibration
-from gammamesh.engine.evidence import (
+from gammamesh.engine.detection.fit import SLOT_COUNT, Measurement, SourceFit, predict_excess
+from gammamesh.engine.geometry import Geometry
+from gammamesh.engine.incidents.evidence import (
     ESTIMATE_WINDOW_S,
     TIME_BITS,
     convert_to_estimate,
     convert_to_source,
 )
-from gammamesh.engine.fit import SLOT_COUNT, Measurement, SourceFit, predict_excess
-from gammamesh.engine.geometry import Geometry
 from gammamesh.engine.logged_paths import LoggedPath, predict_path_excess
 from gammamesh.engine.monitor import load_state
 from gammamesh.engine.parameters import PARAMETERS
-from gammamesh.engine.sizes import infer_sizes
-from gammamesh.engine.smoother import FIELD, MAX_DRIFT_S, REFERENCE, predict_rates
-from gammamesh.engine.state import EngineState
+from gammamesh.engine.state.structures import EngineState
 from gammamesh.model.citations import list_citations
 from gammamesh.model.config.detection import MAX_ATTENUATION_LENGTH_COUNT, DetectionConfig
 from gammamesh.model.decision import BatchReference, Citation, Decision, Source

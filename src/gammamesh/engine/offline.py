@@ -3,13 +3,13 @@
 import numpy as np
 
 from gammamesh.engine.arrays import Counts, Floats, Singles
-from gammamesh.engine.field import FieldModel
+from gammamesh.engine.background.field import FieldModel
+from gammamesh.engine.background.history import History
+from gammamesh.engine.background.readings import sum_rows
+from gammamesh.engine.background.smoother import FIELD, REFERENCE, predict_rates
 from gammamesh.engine.geometry import Geometry
-from gammamesh.engine.history import History
 from gammamesh.engine.monitor import RegionMonitor, load_state
-from gammamesh.engine.readings import sum_rows
-from gammamesh.engine.smoother import FIELD, REFERENCE, predict_rates
-from gammamesh.engine.state_codec import decode_state
+from gammamesh.engine.state.codec import decode_state
 from gammamesh.model.config.detection import DetectionConfig
 from gammamesh.model.decision import Source
 from gammamesh.model.site import RegionLayout

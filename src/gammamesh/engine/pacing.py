@@ -11,7 +11,7 @@ from collections.abc import Callable
 from contextvars import ContextVar
 from dataclasses import dataclass
 
-from gammamesh.engine.readings import LATE_S
+from gammamesh.engine.background.readings import LATE_S
 
 MAX_SEARCH_BACKLOG_S = 4.0
 

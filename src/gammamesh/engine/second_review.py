@@ -4,47 +4,47 @@ from collections.abc import Callable
 
 import numpy as np
 
-from gammamesh.engine import smoother
-from gammamesh.engine.acceptances import (
+from gammamesh.engine.arrays import NEVER_S, Point
+from gammamesh.engine.background import smoother
+from gammamesh.engine.background.calibration_removal import RemovalReviewer
+from gammamesh.engine.background.history import FINE_PAGE_COUNT, Fit, History
+from gammamesh.engine.background.learning import CALIBRATION_S, learn_bins
+from gammamesh.engine.background.long_term_baseline import LongTermBaseline
+from gammamesh.engine.background.readings import PAGE_S
+from gammamesh.engine.background.sizes import infer_sizes
+from gammamesh.engine.background.succession import reset_superseded_slots
+from gammamesh.engine.detection.alarm_test import AlarmTest
+from gammamesh.engine.detection.change_detector import Reviewer
+from gammamesh.engine.detection.classifier import Classifier
+from gammamesh.engine.detection.competing_hypotheses import RivalChanges
+from gammamesh.engine.detection.fit import get_typical_strength
+from gammamesh.engine.detection.long_term_reviewer import LongTermReviewer
+from gammamesh.engine.detection.motion import MotionTest
+from gammamesh.engine.detection.provisional import ProvisionalChanges
+from gammamesh.engine.detection.pulses import PulseReviewer
+from gammamesh.engine.detection.quarantine import Quarantines
+from gammamesh.engine.detection.screen import Screen
+from gammamesh.engine.detection.suspicions import Suspicions
+from gammamesh.engine.incidents.acceptances import (
     adopt_acceptances,
     restore_estimates,
 )
-from gammamesh.engine.alarm_test import AlarmTest
-from gammamesh.engine.arrays import NEVER_S, Point
-from gammamesh.engine.background import CALIBRATION_S, learn_bins
-from gammamesh.engine.calibration_removal import RemovalReviewer
-from gammamesh.engine.classifier import Classifier
-from gammamesh.engine.fit import get_typical_strength
-from gammamesh.engine.history import FINE_PAGE_COUNT, Fit, History
-from gammamesh.engine.identity import IncidentRegistry
-from gammamesh.engine.incidents import Incidents
-from gammamesh.engine.long_term_baseline import LongTermBaseline
-from gammamesh.engine.long_term_reviewer import LongTermReviewer
-from gammamesh.engine.motion import MotionTest
-from gammamesh.engine.mover_tracker import MoverTracker
+from gammamesh.engine.incidents.events import Incidents
+from gammamesh.engine.incidents.identity import IncidentRegistry
+from gammamesh.engine.incidents.publisher import Publisher
 from gammamesh.engine.parameters import PARAMETERS
-from gammamesh.engine.provisional import ProvisionalChanges
-from gammamesh.engine.publisher import Publisher
-from gammamesh.engine.pulses import PulseReviewer
-from gammamesh.engine.quarantine import Quarantines
-from gammamesh.engine.readings import PAGE_S
-from gammamesh.engine.residual_rises import ResidualRiseTest
-from gammamesh.engine.reviewer import Reviewer
-from gammamesh.engine.rivals import RivalChanges
 from gammamesh.engine.scene.reconciler import Reconciler
-from gammamesh.engine.screen import Screen
-from gammamesh.engine.sizes import infer_sizes
-from gammamesh.engine.source_changes import ChangeTest
-from gammamesh.engine.source_meter import SourceMeter
-from gammamesh.engine.state import EngineState
-from gammamesh.engine.succession import reset_superseded_slots
-from gammamesh.engine.suspicions import Suspicions
+from gammamesh.engine.state.structures import EngineState
 from gammamesh.engine.tables import get_tables
-from gammamesh.engine.track import TrackState
-from gammamesh.engine.tracker import Tracker
-from gammamesh.engine.unverified import list_strong_starts
-from gammamesh.engine.verdict import Condition
-from gammamesh.engine.verification import Assessment, Verifier
+from gammamesh.engine.tracking.mover_tracker import MoverTracker
+from gammamesh.engine.tracking.source_changes import ChangeTest
+from gammamesh.engine.tracking.source_meter import SourceMeter
+from gammamesh.engine.tracking.track import TrackState
+from gammamesh.engine.tracking.tracker import Tracker
+from gammamesh.engine.verdict.residual_rises import ResidualRiseTest
+from gammamesh.engine.verdict.table import Condition
+from gammamesh.engine.verdict.unverified import list_strong_starts
+from gammamesh.engine.verdict.verification import Assessment, Verifier
 from gammamesh.model.config.detection import DetectionConfig
 from gammamesh.model.decision import Cause, EndReason
 from gammamesh.model.site import RegionLayout

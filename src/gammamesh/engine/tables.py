@@ -3,14 +3,14 @@
 import weakref
 from dataclasses import dataclass
 
-from gammamesh.engine.coverage import CellTable
-from gammamesh.engine.field import FieldModel
-from gammamesh.engine.fit import Locator, get_typical_strength
+from gammamesh.engine.background.field import FieldModel
+from gammamesh.engine.detection.fit import Locator, get_typical_strength
+from gammamesh.engine.detection.screen import ScreenCells, build_screen_cells
+from gammamesh.engine.detection.thresholds import Thresholds, compute_thresholds
 from gammamesh.engine.geometry import Geometry
 from gammamesh.engine.scene.priors import Priors, build_priors
 from gammamesh.engine.scene.proposals import Proposer
-from gammamesh.engine.screen import ScreenCells, build_screen_cells
-from gammamesh.engine.thresholds import Thresholds, compute_thresholds
+from gammamesh.engine.verdict.coverage import CellTable
 from gammamesh.model.config.detection import DetectionConfig
 from gammamesh.model.site import RegionLayout
 

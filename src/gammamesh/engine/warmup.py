@@ -2,19 +2,19 @@
 
 import numpy as np
 
-from gammamesh.engine.contrast import Contrast
 from gammamesh.engine.counters.signatures import compute_repeat_nats
-from gammamesh.engine.course import Course
+from gammamesh.engine.detection.contrast import Contrast
+from gammamesh.engine.detection.pairs import _integrate_pairs
+from gammamesh.engine.detection.pulse_search import _decode_pulses, _score_blocks
 from gammamesh.engine.monitor import RegionMonitor, calibrate_region
-from gammamesh.engine.pairs import _integrate_pairs
-from gammamesh.engine.passages import _add_passage
-from gammamesh.engine.pulse_search import _decode_pulses, _score_blocks
 from gammamesh.engine.scene.mixtures import _find_best_pair
 from gammamesh.engine.scene.path import MOVING_SPREADS, build_moving_path
 from gammamesh.engine.scene.path_fit import PathFit, PathScene
 from gammamesh.engine.scene.path_window import PathWindow
 from gammamesh.engine.scene.priors import Kind
 from gammamesh.engine.second_review import SecondReview
+from gammamesh.engine.tracking.course import Course
+from gammamesh.engine.tracking.passages import _add_passage
 from gammamesh.model.config.detection import DetectionConfig
 from gammamesh.model.site import DetectorSpec, RegionLayout
 

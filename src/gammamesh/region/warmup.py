@@ -7,12 +7,12 @@ from gammamesh.protocol.codec import count_requests
 from gammamesh.protocol.codec.count_requests import CountReply, CountRequest
 from gammamesh.protocol.codec.packed import extend_span, map_slots, pack_readings
 from gammamesh.protocol.codec.reading_codec import decode_block, encode_block
-from gammamesh.region.ledger import Ledger
-from gammamesh.region.recent_codec import (
+from gammamesh.region.ingest.recent_codec import (
     RecentBlock,
     decode_recent,
     encode_recent,
 )
+from gammamesh.region.log.received_ranges import Ledger
 
 
 def compile_kernels() -> None:

@@ -13,13 +13,13 @@ from gammamesh.model.intervals import Interval
 from gammamesh.model.reading import NO_READING
 from gammamesh.model.site import DetectorSpec, RegionLayout
 from gammamesh.protocol.codec.packed import MAX_SLOT, TIME_BITS, TIME_MASK, map_slots
-from gammamesh.region.archive import (
+from gammamesh.region.clock.timeline import Dating
+from gammamesh.region.log.archive import (
     has_expired_since,
     list_stored_spans,
     read_stored_readings,
     read_timeline,
 )
-from gammamesh.region.timeline import Dating
 from gammamesh.storage.node_directories import NodeDirectories
 from gammamesh.storage.region_store import SqliteRegionStore
 

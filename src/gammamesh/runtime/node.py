@@ -17,8 +17,8 @@ from gammamesh.model.address import split_replica_address
 from gammamesh.model.plan import ProcessPlan, ReplicaPlan
 from gammamesh.planning.deployment.plan_files import read_calibration
 from gammamesh.protocol.link.port import Station
+from gammamesh.region.log.store import RegionWrite
 from gammamesh.region.replica import Replica
-from gammamesh.region.store import RegionWrite
 from gammamesh.runtime.disk_marks import DiskMarks
 from gammamesh.runtime.kernels import load_kernels, release_compiler_pages
 from gammamesh.runtime.logs import log_event

@@ -44,7 +44,7 @@ from gammamesh.planning.deployment.plan_files import (
     write_record,
 )
 from gammamesh.planning.deployment.planner import plan_deployment
-from gammamesh.region.archive import read_last_time_s
+from gammamesh.region.log.archive import read_last_time_s
 from gammamesh.runtime import resources
 from gammamesh.runtime.clock import SiteClock
 from gammamesh.runtime.kernels import load_kernels

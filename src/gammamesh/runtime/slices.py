@@ -4,7 +4,7 @@ import asyncio
 import time
 
 from gammamesh.protocol.link.port import Station
-from gammamesh.region.jobs import JobQueue, Scheduler
+from gammamesh.region.scoring.jobs import JobQueue, Scheduler
 from gammamesh.runtime.udp import UdpRunner
 
 

@@ -8,7 +8,7 @@ from gammamesh.model.citations import list_cited_intervals, list_uniform_batches
 from gammamesh.model.decision import Decision
 from gammamesh.model.intervals import Interval
 from gammamesh.protocol.codec.decision_codec import encode_decision
-from gammamesh.region.store import (
+from gammamesh.region.log.store import (
     CONTEXT_S,
     Segment,
     create_expired_segment,

@@ -13,7 +13,7 @@ import msgspec
 from gammamesh.consensus.types import Entry
 from gammamesh.model.config.storage import StorageConfig
 from gammamesh.protocol.codec.decision_codec import decode_decision
-from gammamesh.region.store import SEGMENT_ENTRY_COUNT, RegionWrite
+from gammamesh.region.log.store import SEGMENT_ENTRY_COUNT, RegionWrite
 from gammamesh.storage import archive_writer
 from gammamesh.storage.archive_writer import ArchiveWriter
 from gammamesh.storage.errors import CorruptStorageError

@@ -5,7 +5,7 @@ from contextlib import ExitStack, closing, suppress
 from pathlib import Path
 
 from gammamesh.model.errors import InputError
-from gammamesh.region.forks import get_epoch
+from gammamesh.region.log.forks import get_epoch
 from gammamesh.storage.database import FILE_NAME, NodeDatabase
 from gammamesh.storage.errors import StorageError
 from gammamesh.storage.region_store import SqliteRegionStore

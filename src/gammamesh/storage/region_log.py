@@ -4,7 +4,7 @@ from msgspec import Struct
 
 from gammamesh.consensus.types import Entry, Generations, Write
 from gammamesh.model.reading import LOG_START, LogPosition
-from gammamesh.region.store import Checkpoint, Keyframe, RegionWrite, Segment, encode_segment
+from gammamesh.region.log.store import Checkpoint, Keyframe, RegionWrite, Segment, encode_segment
 
 
 class RegionLog(Struct, array_like=True):

@@ -3,14 +3,14 @@
 import numpy as np
 
 from gammamesh.engine import Geometry
-from gammamesh.engine.evidence import CitedReadings
-from gammamesh.engine.fit import Estimate, predict_excess
-from gammamesh.engine.identity import IncidentRegistry
-from gammamesh.engine.incidents import Incidents
-from gammamesh.engine.publisher import Publisher
-from gammamesh.engine.track import Track, TrackState
-from gammamesh.engine.verdict import Condition
-from gammamesh.engine.verification import Assessment
+from gammamesh.engine.detection.fit import Estimate, predict_excess
+from gammamesh.engine.incidents.events import Incidents
+from gammamesh.engine.incidents.evidence import CitedReadings
+from gammamesh.engine.incidents.identity import IncidentRegistry
+from gammamesh.engine.incidents.publisher import Publisher
+from gammamesh.engine.tracking.track import Track, TrackState
+from gammamesh.engine.verdict.table import Condition
+from gammamesh.engine.verdict.verification import Assessment
 from tests.engine.builders.lifecycle import GEOMETRY, LAYOUT
 from tests.engine.synthetic import CONFIG
 

@@ -2,9 +2,9 @@
 
 import pytest
 
-from gammamesh.engine import absence
-from gammamesh.engine.reviewer import Reviewer
-from gammamesh.engine.track_reviewer import TrackReviewer
+from gammamesh.engine.detection.change_detector import Reviewer
+from gammamesh.engine.tracking import absence
+from gammamesh.engine.tracking.track_reviewer import TrackReviewer
 from tests.engine.builders.absence import ONSET_S, POINT, REMOVAL_S
 from tests.engine.synthetic import SyntheticSite
 

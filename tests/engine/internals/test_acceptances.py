@@ -4,8 +4,8 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from gammamesh.engine.evidence import convert_to_source
-from gammamesh.engine.state import build_empty_state
+from gammamesh.engine.incidents.evidence import convert_to_source
+from gammamesh.engine.state.structures import build_empty_state
 from gammamesh.model.neighbor_context import NeighborContext
 from tests.engine.builders.acceptances import accept_source
 from tests.engine.builders.lifecycle import BORDER_LAYOUT, GEOMETRY, add_cited_track, list_open_ids

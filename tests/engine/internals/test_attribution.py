@@ -6,10 +6,10 @@ import pytest
 from msgspec.structs import replace
 
 from gammamesh.engine import Geometry
-from gammamesh.engine.evidence import convert_to_source
-from gammamesh.engine.fit import Estimate
-from gammamesh.engine.neighbors import Neighbors
-from gammamesh.engine.state import build_empty_state
+from gammamesh.engine.detection.fit import Estimate
+from gammamesh.engine.incidents.evidence import convert_to_source
+from gammamesh.engine.incidents.neighbors import Neighbors
+from gammamesh.engine.state.structures import build_empty_state
 from gammamesh.model.decision import Decision, Reason, Verdict
 from gammamesh.model.neighbor_context import NeighborContext
 from tests.engine.builders.companions import (

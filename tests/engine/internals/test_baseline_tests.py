@@ -3,10 +3,10 @@
 import numpy as np
 import pytest
 
-from gammamesh.engine.baselines import MAX_WETNESS, compare_baseline, find_baseline
-from gammamesh.engine.changes import Change, ChangeKind
-from gammamesh.engine.reviewer import Reviewer
-from gammamesh.engine.state import OpenCell
+from gammamesh.engine.background.baselines import MAX_WETNESS, compare_baseline, find_baseline
+from gammamesh.engine.background.changes import Change, ChangeKind
+from gammamesh.engine.detection.change_detector import Reviewer
+from gammamesh.engine.state.structures import OpenCell
 from gammamesh.model.decision import Cause, Verdict
 from tests.engine.synthetic import START_S, SyntheticSite
 

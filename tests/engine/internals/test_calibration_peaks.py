@@ -4,7 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from gammamesh.engine import RegionMonitor
-from gammamesh.engine.state_codec import decode_state
+from gammamesh.engine.state.codec import decode_state
 from gammamesh.model.decision import Acceptance, Verdict
 from tests.engine.builders.calibration_peaks import POINT, assert_listed
 from tests.engine.synthetic import CONFIG, START_S, SyntheticSite

@@ -3,7 +3,7 @@
 import pytest
 
 from gammamesh.engine import RegionMonitor
-from gammamesh.engine.calibration_removal import RemovalReviewer
+from gammamesh.engine.background.calibration_removal import RemovalReviewer
 from tests.engine.builders.calibration_removal import REMOVAL_S, build_removal_site
 from tests.engine.synthetic import CONFIG, START_S, find_first_alarm, list_incidents
 

@@ -9,7 +9,7 @@ from hypothesis import strategies as st
 from hypothesis.extra.numpy import arrays
 
 from gammamesh.engine import Geometry
-from gammamesh.engine.fit import Locator, Measurement
+from gammamesh.engine.detection.fit import Locator, Measurement
 from gammamesh.model.reading import MAX_COUNT
 from gammamesh.model.status import DetectorFault
 from tests.engine.builders.cleaning_stage import CENTER, ONSET_S

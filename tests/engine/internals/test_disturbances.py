@@ -2,8 +2,8 @@
 
 import numpy as np
 
-from gammamesh.engine import smoother
-from gammamesh.engine.classifier import Hypothesis
+from gammamesh.engine.background import smoother
+from gammamesh.engine.detection.classifier import Hypothesis
 from tests.engine.misreporting import find_nearest
 from tests.engine.synthetic import START_S, SyntheticSite
 

@@ -2,7 +2,7 @@
 
 import pytest
 
-from gammamesh.engine.state import OpenCell
+from gammamesh.engine.state.structures import OpenCell
 from gammamesh.model.decision import Cause
 from tests.engine.synthetic import START_S, SyntheticSite
 

@@ -2,8 +2,8 @@
 
 import pytest
 
-from gammamesh.engine.state import build_empty_state
-from gammamesh.engine.track import TrackState
+from gammamesh.engine.state.structures import build_empty_state
+from gammamesh.engine.tracking.track import TrackState
 from tests.engine.builders.lifecycle import GEOMETRY, add_cited_track
 from tests.engine.internals.lifecycle_builders import ScriptedReplica, build_estimate, run_reviews
 

@@ -4,11 +4,11 @@ import numpy as np
 import pytest
 
 from gammamesh.engine import RegionMonitor
-from gammamesh.engine.changes import Change, ChangeKind
-from gammamesh.engine.site_memory import ObstructionSite
-from gammamesh.engine.smoother import LEVEL, REFERENCE
-from gammamesh.engine.state import build_empty_state
-from gammamesh.engine.state_codec import decode_state, encode_state, select_slots
+from gammamesh.engine.background.changes import Change, ChangeKind
+from gammamesh.engine.background.smoother import LEVEL, REFERENCE
+from gammamesh.engine.state.codec import decode_state, encode_state, select_slots
+from gammamesh.engine.state.site_memory import ObstructionSite
+from gammamesh.engine.state.structures import build_empty_state
 from tests.engine.builders.first_levels import JOIN_S, RESTART_S, build_site, list_nearest_slots
 from tests.engine.synthetic import CONFIG, SyntheticSite
 

@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from gammamesh.engine import Geometry
-from gammamesh.engine.fit import Estimate, Measurement, SourceFit
+from gammamesh.engine.detection.fit import Estimate, Measurement, SourceFit
 from gammamesh.model.config import Config
 from gammamesh.planning.topology.regions import plan_regions
 from gammamesh.simulator.ground_truth.layouts import generate_site

@@ -3,7 +3,7 @@
 import pytest
 
 from gammamesh.engine import RegionMonitor
-from gammamesh.engine.state_codec import decode_state, encode_state
+from gammamesh.engine.state.codec import decode_state, encode_state
 from tests.engine.builders.false_clears import assert_located
 from tests.engine.builders.gradual_sources import (
     HOUR_S,

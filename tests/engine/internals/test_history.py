@@ -3,9 +3,9 @@
 import numpy as np
 import pytest
 
-from gammamesh.engine import smoother
-from gammamesh.engine.bin_merging import merge_bins
-from gammamesh.engine.changes import Change, ChangeKind
+from gammamesh.engine.background import smoother
+from gammamesh.engine.background.bin_merging import merge_bins
+from gammamesh.engine.background.changes import Change, ChangeKind
 from tests.engine.synthetic import SyntheticSite
 
 

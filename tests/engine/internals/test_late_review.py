@@ -1,8 +1,8 @@
 """The tests of late readings are spread over time, and none is left out."""
 
-from gammamesh.engine import late_review
-from gammamesh.engine.history import History
-from gammamesh.engine.readings import PAGE_S
+from gammamesh.engine.background.history import History
+from gammamesh.engine.background.readings import PAGE_S
+from gammamesh.engine.detection import late_review
 from tests.engine.builders.late_review import start_backfill
 from tests.engine.synthetic import START_S, SyntheticSite, list_incidents
 

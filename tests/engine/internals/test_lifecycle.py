@@ -8,8 +8,8 @@ from hypothesis.stateful import RuleBasedStateMachine, invariant, precondition, 
 from msgspec.structs import replace
 
 from gammamesh.engine import mark_outage, restate_decision
-from gammamesh.engine.evidence import CitedReadings, convert_to_source
-from gammamesh.engine.lifecycle import (
+from gammamesh.engine.incidents.evidence import CitedReadings, convert_to_source
+from gammamesh.engine.incidents.lifecycle import (
     END_EVENTS,
     END_REASONS,
     LISTED_STATES,
@@ -19,9 +19,9 @@ from gammamesh.engine.lifecycle import (
     State,
     apply_event,
 )
-from gammamesh.engine.state import build_empty_state
-from gammamesh.engine.state_codec import decode_state, encode_state
-from gammamesh.engine.track import TrackState
+from gammamesh.engine.state.codec import decode_state, encode_state
+from gammamesh.engine.state.structures import build_empty_state
+from gammamesh.engine.tracking.track import TrackState
 from gammamesh.model.decision import Acceptance, EndReason, Reason, Verdict
 from gammamesh.model.neighbor_context import NeighborContext
 from gammamesh.protocol.codec.decision_codec import decode_decision, encode_decision

@@ -5,8 +5,8 @@ import math
 import numpy as np
 import pytest
 
-from gammamesh.engine.motion import fit_separable_excess
-from gammamesh.engine.source_meter import SourceMeter
+from gammamesh.engine.detection.motion import fit_separable_excess
+from gammamesh.engine.tracking.source_meter import SourceMeter
 from gammamesh.model.decision import Verdict
 from tests.engine.builders.motion import ONSET_S, add_journey, build_line
 from tests.engine.synthetic import START_S, SyntheticSite, find_first_alarm, list_incidents

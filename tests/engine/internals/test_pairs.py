@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 from scipy.stats import multivariate_normal
 
-from gammamesh.engine.pairs import STRENGTH_SD, _sum_pairs
+from gammamesh.engine.detection.pairs import STRENGTH_SD, _sum_pairs
 
 
 def test_the_sum_over_pairs_equals_that_of_their_normal_likelihoods():

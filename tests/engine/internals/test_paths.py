@@ -5,15 +5,15 @@ import pytest
 from msgspec.structs import replace
 
 from gammamesh.engine import Geometry
-from gammamesh.engine.changes import build_transient
-from gammamesh.engine.course import Course
-from gammamesh.engine.passages import Passages
+from gammamesh.engine.background.changes import build_transient
 from gammamesh.engine.scene.detectors import Background, Detectors
 from gammamesh.engine.scene.path import build_moving_path
 from gammamesh.engine.scene.priors import Prior
-from gammamesh.engine.state import build_empty_state
-from gammamesh.engine.track_changes import TrackChanges
-from gammamesh.engine.track_paths import TrackPaths
+from gammamesh.engine.state.structures import build_empty_state
+from gammamesh.engine.tracking.course import Course
+from gammamesh.engine.tracking.passages import Passages
+from gammamesh.engine.tracking.track_changes import TrackChanges
+from gammamesh.engine.tracking.track_paths import TrackPaths
 from tests.engine.builders.backfill import add_passing_source
 from tests.engine.synthetic import CONFIG, START_S, SyntheticSite, build_layout
 

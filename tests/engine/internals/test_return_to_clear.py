@@ -3,11 +3,11 @@
 import numpy as np
 import pytest
 
-from gammamesh.engine.baselines import build_baseline
-from gammamesh.engine.changes import Change, ChangeKind
-from gammamesh.engine.coverage import CellTable
-from gammamesh.engine.excesses import ExcessTest
-from gammamesh.engine.long_term_baseline import LongTermBaseline
+from gammamesh.engine.background.baselines import build_baseline
+from gammamesh.engine.background.changes import Change, ChangeKind
+from gammamesh.engine.background.long_term_baseline import LongTermBaseline
+from gammamesh.engine.verdict.coverage import CellTable
+from gammamesh.engine.verdict.excesses import ExcessTest
 from gammamesh.model.decision import Verdict
 from gammamesh.model.reading import NO_READING
 from tests.engine.builders.return_to_clear import ONSET_S, POINT, build_site_with_outer_pair

@@ -3,9 +3,9 @@
 from msgspec.structs import replace
 
 from gammamesh.engine import Geometry
-from gammamesh.engine.association import Ownership
-from gammamesh.engine.evidence import convert_to_source
-from gammamesh.engine.state import build_empty_state
+from gammamesh.engine.incidents.association import Ownership
+from gammamesh.engine.incidents.evidence import convert_to_source
+from gammamesh.engine.state.structures import build_empty_state
 from tests.engine.builders.lifecycle import LAYOUT
 from tests.engine.internals.lifecycle_builders import ScriptedReplica, build_estimate
 from tests.engine.synthetic import CONFIG

@@ -3,7 +3,7 @@
 from msgspec.structs import replace
 
 from gammamesh.engine import RegionMonitor
-from gammamesh.engine.state_codec import decode_state
+from gammamesh.engine.state.codec import decode_state
 from gammamesh.model.decision import Verdict
 from tests.engine.synthetic import CONFIG, SyntheticSite
 

@@ -6,10 +6,11 @@ import numpy as np
 import pytest
 from scipy import integrate, stats
 
-from gammamesh.engine import hypotheses, smoother
+from gammamesh.engine.background import smoother
+from gammamesh.engine.detection import hypotheses
+from gammamesh.engine.detection.time_courses import compare_time_courses
+from gammamesh.engine.detection.vehicles import drop_shadows
 from gammamesh.engine.parameters import PARAMETERS
-from gammamesh.engine.time_courses import compare_time_courses
-from gammamesh.engine.vehicles import drop_shadows
 from gammamesh.model.reading import NO_READING
 from tests.engine.synthetic import START_S, SyntheticSite, list_incidents
 

@@ -3,8 +3,8 @@
 import pytest
 
 from gammamesh.engine import calibrate_region
+from gammamesh.engine.background.smoother import REFERENCE
 from gammamesh.engine.monitor import load_state
-from gammamesh.engine.smoother import REFERENCE
 from tests.engine.builders.rollout import LAYOUT, revise_layout
 from tests.engine.synthetic import CONFIG, START_S, SyntheticSite
 

@@ -3,7 +3,8 @@
 import numpy as np
 import pytest
 
-from gammamesh.engine import Geometry, screen
+from gammamesh.engine import Geometry
+from gammamesh.engine.detection import screen
 from tests.engine.synthetic import CONFIG, build_layout
 
 

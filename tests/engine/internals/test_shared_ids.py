@@ -3,8 +3,8 @@
 import pytest
 from msgspec.structs import replace
 
-from gammamesh.engine.evidence import convert_to_source
-from gammamesh.engine.state import build_empty_state
+from gammamesh.engine.incidents.evidence import convert_to_source
+from gammamesh.engine.state.structures import build_empty_state
 from gammamesh.model.decision import EndReason
 from tests.engine.builders.lifecycle import BORDER_LAYOUT, GEOMETRY, add_cited_track, list_open_ids
 from tests.engine.internals.lifecycle_builders import ScriptedReplica, build_estimate, run_reviews

@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from gammamesh.engine.groups import select_group
+from gammamesh.engine.detection.groups import select_group
 from gammamesh.model.reading import NO_READING
 from tests.engine.builders.simultaneous_sources import ONSET_S, assert_each_is_listed, draw_points
 from tests.engine.synthetic import SyntheticSite, get_standing_decision

@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from gammamesh.engine.sizes import infer_sizes
+from gammamesh.engine.background.sizes import infer_sizes
 from tests.engine.synthetic import CONFIG, build_layout
 
 

@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 from scipy.stats import multivariate_normal
 
-from gammamesh.engine.step_evidence import _add_step
+from gammamesh.engine.tracking.step_evidence import _add_step
 
 
 def test_a_step_with_signed_variances_has_the_ratio_of_two_normal_densities():

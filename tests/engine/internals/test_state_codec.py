@@ -5,10 +5,11 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from gammamesh.engine import Geometry, smoother
-from gammamesh.engine.background import calibrate_background
-from gammamesh.engine.state import build_empty_state
-from gammamesh.engine.state_codec import decode_state, encode_state
+from gammamesh.engine import Geometry
+from gammamesh.engine.background import smoother
+from gammamesh.engine.background.learning import calibrate_background
+from gammamesh.engine.state.codec import decode_state, encode_state
+from gammamesh.engine.state.structures import build_empty_state
 from gammamesh.model.errors import ProtocolError
 from tests.engine.synthetic import CONFIG, SyntheticSite
 

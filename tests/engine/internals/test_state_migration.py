@@ -4,8 +4,8 @@ import pytest
 from msgspec.structs import replace
 
 from gammamesh.engine import RegionMonitor
-from gammamesh.engine.lifecycle import State
-from gammamesh.engine.state_codec import FORMAT_VERSION, decode_state, encode_state
+from gammamesh.engine.incidents.lifecycle import State
+from gammamesh.engine.state.codec import FORMAT_VERSION, decode_state, encode_state
 from gammamesh.model.citations import find_citation
 from gammamesh.model.decision import Verdict
 from tests.compatibility.engine_states import find_incident, read_recording, resume_monitor

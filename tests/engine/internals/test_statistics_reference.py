@@ -5,12 +5,14 @@ import pytest
 from msgspec.structs import replace
 from scipy import stats
 
-from gammamesh.engine import Geometry, hypotheses, smoother
-from gammamesh.engine.apollonius import intersect_circles
-from gammamesh.engine.contrast import Marginal, _marginalize
-from gammamesh.engine.field import FieldModel
-from gammamesh.engine.hypotheses import compute_log_density
-from gammamesh.engine.thresholds import compute_thresholds
+from gammamesh.engine import Geometry
+from gammamesh.engine.background import smoother
+from gammamesh.engine.background.field import FieldModel
+from gammamesh.engine.detection import hypotheses
+from gammamesh.engine.detection.apollonius import intersect_circles
+from gammamesh.engine.detection.contrast import Marginal, _marginalize
+from gammamesh.engine.detection.hypotheses import compute_log_density
+from gammamesh.engine.detection.thresholds import compute_thresholds
 from tests.engine.synthetic import CONFIG, build_layout
 
 LAYOUT = build_layout()

@@ -2,8 +2,8 @@
 
 import math
 
-from gammamesh.engine.changes import Change, ChangeKind
-from gammamesh.engine.reviewer import Reviewer
+from gammamesh.engine.background.changes import Change, ChangeKind
+from gammamesh.engine.detection.change_detector import Reviewer
 from gammamesh.model.decision import Cause, Reason, Verdict
 from gammamesh.model.status import DetectorFault
 from tests.engine.builders.suspicions import (

@@ -3,10 +3,10 @@
 import numpy as np
 import pytest
 
-from gammamesh.engine import smoother
-from gammamesh.engine.changes import Change, ChangeKind
-from gammamesh.engine.hypotheses import IMPOSSIBLE
-from gammamesh.engine.uncovering import Levels, Uncovering, find_open_levels
+from gammamesh.engine.background import smoother
+from gammamesh.engine.background.changes import Change, ChangeKind
+from gammamesh.engine.detection.hypotheses import IMPOSSIBLE
+from gammamesh.engine.detection.obstruction_removal import Levels, Uncovering, find_open_levels
 from tests.engine.builders.uncovering import GEOMETRY, OPEN_CPS, SLOT, compute_shadow
 
 SLOTS = GEOMETRY.nearest_slots[SLOT, :32]

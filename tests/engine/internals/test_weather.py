@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from gammamesh.engine import smoother
+from gammamesh.engine.background import smoother
 from gammamesh.engine.parameters import PARAMETERS
 from gammamesh.model.reading import NO_READING
 from tests.engine.builders.weather import POINT, add_uniform_shower

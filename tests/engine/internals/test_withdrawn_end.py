@@ -4,7 +4,7 @@ import math
 
 import pytest
 
-from gammamesh.engine import track_reviewer
+from gammamesh.engine.tracking import track_reviewer
 from gammamesh.model.decision import Reason, Verdict
 from tests.engine.builders.absence import POINT, REMOVAL_S, build_site
 from tests.engine.synthetic import list_incidents

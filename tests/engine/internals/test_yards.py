@@ -3,11 +3,12 @@
 import numpy as np
 import pytest
 
-from gammamesh.engine import Geometry, smoother
+from gammamesh.engine import Geometry
 from gammamesh.engine.arrays import NEVER_S
-from gammamesh.engine.changes import Change, ChangeKind
-from gammamesh.engine.state import Quarantine, build_empty_state
-from gammamesh.engine.yards import MARGIN_NATS, OPEN_GROUND_NATS, Yards
+from gammamesh.engine.background import smoother
+from gammamesh.engine.background.changes import Change, ChangeKind
+from gammamesh.engine.detection.yards import MARGIN_NATS, OPEN_GROUND_NATS, Yards
+from gammamesh.engine.state.structures import Quarantine, build_empty_state
 from gammamesh.model.status import DetectorFault
 from tests.engine.builders.gradual_mixtures import compute_gaussian
 from tests.engine.builders.yards import DAY_S, HOUR_S, declare_yard

@@ -9,9 +9,9 @@ from gammamesh.desk.link.status import StatusTracker
 from gammamesh.engine import RegionMonitor
 from gammamesh.evaluation.history.checker import check_history
 from gammamesh.protocol.link.host import TICKS_PER_S
-from gammamesh.region.ledger import Ledger
+from gammamesh.region.log.received_ranges import Ledger
 from gammamesh.region.replica import Replica
-from gammamesh.region.reporter import DeskReporter
+from gammamesh.region.reports.reporter import DeskReporter
 from tests.evaluation.history.simulated import SimulatedRun
 
 CLEAR_TIMEOUT_S = 600

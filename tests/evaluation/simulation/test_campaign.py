@@ -17,8 +17,8 @@ from gammamesh.evaluation.simulation.records import InvariantError, RegionRecord
 from gammamesh.evaluation.simulation.site import SiteSpec
 from gammamesh.model.config.radio import RadioConfig
 from gammamesh.model.decision import Verdict
+from gammamesh.region.log.store import SEGMENT_ENTRY_COUNT
 from gammamesh.region.replica import Replica
-from gammamesh.region.store import SEGMENT_ENTRY_COUNT
 
 
 def start_small_cluster() -> Cluster:

@@ -11,8 +11,8 @@ from gammamesh.desk.api.regions import RETRY_HEADERS, check_sequence
 from gammamesh.desk.api.support import build_json_response, describe_route
 from gammamesh.model.decision import Decision
 from gammamesh.model.reading import NO_READING, Reading
-from gammamesh.region.store import CONTEXT_S
-from gammamesh.region.timeline import Dating
+from gammamesh.region.clock.timeline import Dating
+from gammamesh.region.log.store import CONTEXT_S
 
 router = APIRouter(prefix="/api", tags=["regions"])
 

@@ -14,7 +14,7 @@ from gammamesh.model.decision import Decision
 from gammamesh.model.intervals import Interval, count_members, merge_intervals, subtract_intervals
 from gammamesh.model.reading import NO_READING, Reading
 from gammamesh.model.site import DetectorSpec
-from gammamesh.region.timeline import CURRENT_DATING, Dating
+from gammamesh.region.clock.timeline import CURRENT_DATING, Dating
 
 BACKGROUND_S = 60
 BACKGROUND_MARGIN_S = 10

@@ -16,7 +16,7 @@ from gammamesh.protocol.codec.desk_messages import (
     ReadingRequest,
 )
 from gammamesh.protocol.codec.reading_codec import decode_readings
-from gammamesh.region.timeline import Dating
+from gammamesh.region.clock.timeline import Dating
 
 MAX_QUEUED_PAGE_COUNT = 256
 """Per region: about half an hour of radio time."""

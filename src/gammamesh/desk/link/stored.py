@@ -7,7 +7,7 @@ from gammamesh.audit.evidence import ReadingRange
 from gammamesh.audit.files import NodeFiles
 from gammamesh.desk.link.readings import ReadingCallback
 from gammamesh.desk.link.station import DeskLink
-from gammamesh.region.timeline import CURRENT_DATING, Dating
+from gammamesh.region.clock.timeline import CURRENT_DATING, Dating
 
 
 class StoredLink(DeskLink):

@@ -31,7 +31,7 @@ from gammamesh.desk.types.histories import (
 from gammamesh.model.decision import Acceptance, Decision
 from gammamesh.model.record import build_decision_record
 from gammamesh.protocol.codec.desk_messages import WitnessedCommits
-from gammamesh.region.forks import MAX_UNCOMMITTED_COUNT
+from gammamesh.region.log.forks import MAX_UNCOMMITTED_COUNT
 from gammamesh.runtime.clock import SiteClock
 
 RECENT_DECISION_COUNT = 4

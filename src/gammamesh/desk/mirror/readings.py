@@ -8,7 +8,7 @@ from gammamesh.desk.mirror.statuses import resolve_future
 from gammamesh.desk.types.schema import DetectorReadings
 from gammamesh.model.reading import NO_READING, Reading
 from gammamesh.model.site import RegionLayout
-from gammamesh.region.timeline import CURRENT_DATING, Dating
+from gammamesh.region.clock.timeline import CURRENT_DATING, Dating
 from gammamesh.runtime.clock import SiteClock
 
 MAX_SHARED_RESULT_COUNT = 64

@@ -10,7 +10,7 @@ from typing import NamedTuple
 from msgspec import structs
 
 from gammamesh.model.decision import Decision, Source
-from gammamesh.region.timeline import MAX_GAP_COUNT, TOLERANCE_S
+from gammamesh.region.clock.timeline import MAX_GAP_COUNT, TOLERANCE_S
 
 
 class Gap(NamedTuple):

@@ -5,6 +5,7 @@ from typing import NamedTuple
 import numpy as np
 
 from gammamesh.engine.arrays import Counts, Flags, Floats
+from gammamesh.engine.background.readings import sum_rows
 from gammamesh.engine.counters.blocks import judge_blocks
 from gammamesh.engine.counters.codes import COPIED, Codes, mask_faults
 from gammamesh.engine.counters.copies import find_cycles
@@ -12,7 +13,6 @@ from gammamesh.engine.counters.diagnosis import Finding, list_findings, measure_
 from gammamesh.engine.counters.runs import DRIFT_FRACTION, LIFETIME_S, MIN_RATE_FRACTION, SIGMAS
 from gammamesh.engine.counters.surroundings import LIFTED_RATIO
 from gammamesh.engine.geometry import Geometry
-from gammamesh.engine.readings import sum_rows
 from gammamesh.model.reading import NO_READING
 from gammamesh.model.status import DetectorFault
 

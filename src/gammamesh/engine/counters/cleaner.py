@@ -5,12 +5,12 @@ from typing import NamedTuple
 import numpy as np
 
 from gammamesh.engine.arrays import NEVER_S, Counts
+from gammamesh.engine.background.readings import PAGE_S, ReadingStore
+from gammamesh.engine.background.smoother import REFERENCE
 from gammamesh.engine.counters.codes import WITHHELD, Codes, mask_faults
 from gammamesh.engine.counters.stage import find_faults
 from gammamesh.engine.geometry import Geometry
-from gammamesh.engine.readings import PAGE_S, ReadingStore
-from gammamesh.engine.smoother import REFERENCE
-from gammamesh.engine.state import EngineState
+from gammamesh.engine.state.structures import EngineState
 from gammamesh.model.reading import NO_READING
 from gammamesh.model.signature import CODES
 from gammamesh.model.status import DetectorFault

@@ -6,9 +6,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 from gammamesh.engine.arrays import Counts, Floats, Indexes, compile_kernel
+from gammamesh.engine.background.readings import LATE_S, PAGE_S, ReadingStore
 from gammamesh.engine.counters.copies import find_bucket, hash_rows, weigh_match
 from gammamesh.engine.counters.signatures import compute_repeat_nats
-from gammamesh.engine.readings import LATE_S, PAGE_S, ReadingStore
 
 REPLAY_NATS = 38.0
 """[spec] Odds that a repeated sequence needs: chance gives a city fewer than one in a year."""

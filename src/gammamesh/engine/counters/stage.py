@@ -7,6 +7,7 @@ that may be at fault, and only those are examined reading by reading.
 import numpy as np
 
 from gammamesh.engine.arrays import Counts, Floats, compile_kernel
+from gammamesh.engine.background.readings import sum_rows
 from gammamesh.engine.counters.codes import NOISY, USED, Codes
 from gammamesh.engine.counters.copies import mark_copies
 from gammamesh.engine.counters.recurrence import (
@@ -32,7 +33,6 @@ from gammamesh.engine.counters.runs import (
 )
 from gammamesh.engine.counters.selection import SMOOTH_MEAN_RATIO, select_counters
 from gammamesh.engine.counters.signatures import find_median, find_signature
-from gammamesh.engine.readings import sum_rows
 from gammamesh.model.signature import HEALTHY, PER_MINUTE, RUNNING_TOTAL, SMOOTHED
 
 WINDOW_NATS = 12.0

@@ -5,20 +5,20 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from gammamesh.engine import smoother
 from gammamesh.engine.arrays import Counts, Floats, Indexes
-from gammamesh.engine.changes import build_inputs
+from gammamesh.engine.background import smoother
+from gammamesh.engine.background.changes import build_inputs
+from gammamesh.engine.background.history import FINE_PAGE_COUNT, Fit, History
+from gammamesh.engine.background.readings import PAGE_S, sum_rows
+from gammamesh.engine.detection.vehicles import drop_shadows
+from gammamesh.engine.detection.yards import MARGIN_NATS, OPEN_GROUND_NATS, Yards
 from gammamesh.engine.geometry import Geometry
-from gammamesh.engine.history import FINE_PAGE_COUNT, Fit, History
 from gammamesh.engine.parameters import PARAMETERS
-from gammamesh.engine.readings import PAGE_S, sum_rows
 from gammamesh.engine.scene.components import Component
 from gammamesh.engine.scene.detectors import Background, Detectors
 from gammamesh.engine.scene.priors import Priors
 from gammamesh.engine.scene.time_axis import TimeAxis
 from gammamesh.engine.scene.window import Readings, Window
-from gammamesh.engine.vehicles import drop_shadows
-from gammamesh.engine.yards import MARGIN_NATS, OPEN_GROUND_NATS, Yards
 from gammamesh.model.status import DetectorFault
 
 PRIOR_BIN_S, PRIOR_EXPOSURE_S = 64, 1e5

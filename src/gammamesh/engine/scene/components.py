@@ -10,7 +10,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from gammamesh.engine.arrays import Floats, Point, Span
-from gammamesh.engine.hypotheses import IMPOSSIBLE
+from gammamesh.engine.detection.hypotheses import IMPOSSIBLE
 from gammamesh.engine.parameters import PARAMETERS
 from gammamesh.engine.scene.detectors import Detectors
 from gammamesh.engine.scene.kernels import score_timings, sum_information, sum_scatter

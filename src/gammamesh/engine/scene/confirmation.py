@@ -5,10 +5,12 @@ import math
 import numpy as np
 
 from gammamesh.engine.arrays import Floats, Indexes
-from gammamesh.engine.association import BORDER_REACH
-from gammamesh.engine.changes import ChangeKind
+from gammamesh.engine.background.changes import ChangeKind
+from gammamesh.engine.detection.thresholds import Thresholds
+from gammamesh.engine.detection.yards import Yards
 from gammamesh.engine.geometry import Geometry
-from gammamesh.engine.identity import SAME_SOURCE_REACH
+from gammamesh.engine.incidents.association import BORDER_REACH
+from gammamesh.engine.incidents.identity import SAME_SOURCE_REACH
 from gammamesh.engine.parameters import PARAMETERS
 from gammamesh.engine.scene.components import Component
 from gammamesh.engine.scene.estimates import estimate_source, measure_presence
@@ -17,11 +19,9 @@ from gammamesh.engine.scene.priors import Kind
 from gammamesh.engine.scene.proposals import NEIGHBOR_SPACINGS
 from gammamesh.engine.scene.search import HYSTERESIS_NATS, MARGIN_LIMIT_NATS, MIN_AGE_S
 from gammamesh.engine.scene.timing_priors import NEAR_S
-from gammamesh.engine.state import EngineState
-from gammamesh.engine.thresholds import Thresholds
-from gammamesh.engine.track import TrackState
-from gammamesh.engine.tracker import SETTLING_S, Tracker
-from gammamesh.engine.yards import Yards
+from gammamesh.engine.state.structures import EngineState
+from gammamesh.engine.tracking.track import TrackState
+from gammamesh.engine.tracking.tracker import SETTLING_S, Tracker
 
 AGE_MARGIN_NATS, AGE_MARGIN_S = 1.5, 60
 """[tuned] A source needs a further margin that grows to the first by the second age. Each review

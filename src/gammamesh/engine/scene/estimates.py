@@ -5,8 +5,7 @@ import math
 import numpy as np
 from msgspec.structs import replace
 
-from gammamesh.engine.absence import MIN_AGE_S
-from gammamesh.engine.fit import (
+from gammamesh.engine.detection.fit import (
     POSITION_FLOOR,
     RADIUS_FACTOR,
     STRENGTH_FLOOR,
@@ -14,13 +13,14 @@ from gammamesh.engine.fit import (
     JointEstimate,
     compute_radius_m,
 )
+from gammamesh.engine.detection.hypotheses import IMPOSSIBLE, sum_logs
 from gammamesh.engine.geometry import build_grid
-from gammamesh.engine.hypotheses import IMPOSSIBLE, sum_logs
 from gammamesh.engine.scene.components import Component
 from gammamesh.engine.scene.fit import SceneFit
 from gammamesh.engine.scene.kernels import NEGLIGIBLE_NATS
 from gammamesh.engine.scene.priors import Kind
 from gammamesh.engine.scene.signatures import DIPOLE_INDEXES, RADIAL_SPACINGS
+from gammamesh.engine.tracking.absence import MIN_AGE_S
 
 LINE_SIGMAS, CIRCLE_SIGMAS, AXIS_EXPONENT = 1.96, 2.448, 2.6
 """The radius that holds 95% of a normal, in its largest standard deviation: if the other is 0, if

@@ -8,6 +8,9 @@ import math
 
 import numpy as np
 
+from gammamesh.engine.background.history import History
+from gammamesh.engine.background.readings import PAGE_S
+from gammamesh.engine.background.smoother import REFERENCE
 from gammamesh.engine.counters.diagnosis import OVERLOAD_CPS
 from gammamesh.engine.counters.overload import (
     FIT_ERROR_RATIO,
@@ -15,11 +18,8 @@ from gammamesh.engine.counters.overload import (
     MIN_LINEAR_S,
     find_misreading_counters,
 )
-from gammamesh.engine.history import History
-from gammamesh.engine.readings import PAGE_S
 from gammamesh.engine.scene.fit import SceneFit
 from gammamesh.engine.scene.priors import Kind
-from gammamesh.engine.smoother import REFERENCE
 from gammamesh.model.status import DetectorFault
 
 MAX_MISFIT_RATIO = 1.5 * FIT_ERROR_RATIO

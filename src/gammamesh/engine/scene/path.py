@@ -17,9 +17,9 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from gammamesh.engine.arrays import NEVER_S, Floats, Indexes, Point, compile_kernel
-from gammamesh.engine.course import Course
 from gammamesh.engine.scene.detectors import Detectors
 from gammamesh.engine.scene.priors import Prior
+from gammamesh.engine.tracking.course import Course
 
 KNOT_S, BEAM_KNOT_S = 4, 16
 """[tuned] Between the knots of the position, and of the beams."""

@@ -13,14 +13,14 @@ import numpy as np
 from msgspec.structs import replace
 
 from gammamesh.engine.arrays import Floats
-from gammamesh.engine.course import Course
+from gammamesh.engine.detection.screen import MARGIN_SPACINGS
 from gammamesh.engine.geometry import Geometry, build_grid
 from gammamesh.engine.pacing import is_behind
 from gammamesh.engine.scene.path import KNOT_S, Path, build_standing_path
 from gammamesh.engine.scene.path_fit import PathFit, PathScene, fit_paths
 from gammamesh.engine.scene.path_window import PathWindow
 from gammamesh.engine.scene.priors import Kind, Priors
-from gammamesh.engine.screen import MARGIN_SPACINGS
+from gammamesh.engine.tracking.course import Course
 
 MAX_TRIAL_COUNT = 2
 """[spec] Of the likely steps in a scene."""

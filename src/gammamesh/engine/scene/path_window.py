@@ -12,12 +12,12 @@ from collections.abc import Collection, Sequence
 
 import numpy as np
 
-from gammamesh.engine import smoother
 from gammamesh.engine.arrays import Floats, Indexes
-from gammamesh.engine.changes import Change, build_inputs
+from gammamesh.engine.background import smoother
+from gammamesh.engine.background.changes import Change, build_inputs
+from gammamesh.engine.background.history import Fit, History
+from gammamesh.engine.background.readings import sum_rows
 from gammamesh.engine.geometry import Geometry
-from gammamesh.engine.history import Fit, History
-from gammamesh.engine.readings import sum_rows
 from gammamesh.engine.scene.detectors import Background, Detectors
 from gammamesh.engine.scene.path import KNOT_S, Path, build_basis
 

@@ -7,8 +7,8 @@ from typing import NamedTuple
 import numpy as np
 
 from gammamesh.engine.arrays import Floats, compile_kernel
+from gammamesh.engine.detection.thresholds import Thresholds
 from gammamesh.engine.parameters import PARAMETERS
-from gammamesh.engine.thresholds import Thresholds
 
 ABSENT = -math.inf
 """The log level of a component that is not there."""

@@ -10,18 +10,23 @@ import math
 import numpy as np
 from msgspec.structs import replace
 
-from gammamesh.engine.absence import MIN_ENDING_AGE_S
-from gammamesh.engine.alarm_test import DOUBLED_SHARE
 from gammamesh.engine.arrays import NEVER_S, Span
-from gammamesh.engine.baselines import MAX_WETNESS
-from gammamesh.engine.changes import Change, ChangeKind
-from gammamesh.engine.fit import JointEstimate
-from gammamesh.engine.history import FINE_PAGE_COUNT, Fit, History
-from gammamesh.engine.identity import RESOLUTION_SPACINGS, SAME_SOURCE_REACH, IncidentRegistry
+from gammamesh.engine.background.baselines import MAX_WETNESS
+from gammamesh.engine.background.changes import Change, ChangeKind
+from gammamesh.engine.background.history import FINE_PAGE_COUNT, Fit, History
+from gammamesh.engine.background.readings import PAGE_S, RETENTION_S
+from gammamesh.engine.background.smoother import REFERENCE
+from gammamesh.engine.detection.alarm_test import DOUBLED_SHARE
+from gammamesh.engine.detection.fit import JointEstimate
+from gammamesh.engine.detection.quarantine import Quarantines
+from gammamesh.engine.detection.yards import Yards
+from gammamesh.engine.incidents.identity import (
+    RESOLUTION_SPACINGS,
+    SAME_SOURCE_REACH,
+    IncidentRegistry,
+)
 from gammamesh.engine.pacing import is_behind, is_far_behind
 from gammamesh.engine.parameters import PARAMETERS
-from gammamesh.engine.quarantine import Quarantines
-from gammamesh.engine.readings import PAGE_S, RETENTION_S
 from gammamesh.engine.scene import overloads
 from gammamesh.engine.scene.binning import build_window
 from gammamesh.engine.scene.components import Component, build_source
@@ -57,10 +62,10 @@ from gammamesh.engine.scene.state import SceneState
 from gammamesh.engine.scene.suspects import update_items
 from gammamesh.engine.scene.timing_priors import NEAR_S
 from gammamesh.engine.scene.window import Window
-from gammamesh.engine.smoother import REFERENCE
 from gammamesh.engine.tables import Tables
-from gammamesh.engine.track import Track, TrackState
-from gammamesh.engine.tracker import (
+from gammamesh.engine.tracking.absence import MIN_ENDING_AGE_S
+from gammamesh.engine.tracking.track import Track, TrackState
+from gammamesh.engine.tracking.tracker import (
     FRINGE_SHARE,
     MAX_STRENGTH_RATIO,
     SETTLING_S,
@@ -68,7 +73,6 @@ from gammamesh.engine.tracker import (
     Tracker,
     is_past,
 )
-from gammamesh.engine.yards import Yards
 from gammamesh.model.status import DetectorFault
 
 MIN_INTERVAL_S, MAX_INTERVAL_S, INTERVAL_SHARE = 2, 32, 1 / 4

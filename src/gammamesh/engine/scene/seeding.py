@@ -6,17 +6,17 @@ import numpy as np
 from msgspec.structs import replace
 
 from gammamesh.engine.arrays import Span
-from gammamesh.engine.changes import ChangeKind
-from gammamesh.engine.evidence import convert_to_estimate
+from gammamesh.engine.background.changes import ChangeKind
 from gammamesh.engine.geometry import Geometry
-from gammamesh.engine.identity import SAME_SOURCE_REACH
+from gammamesh.engine.incidents.evidence import convert_to_estimate
+from gammamesh.engine.incidents.identity import SAME_SOURCE_REACH
 from gammamesh.engine.parameters import PARAMETERS
 from gammamesh.engine.scene.components import Anchor, Component, build_source
 from gammamesh.engine.scene.priors import ABSENT, Kind
 from gammamesh.engine.scene.search import MAX_COMPONENT_COUNT
-from gammamesh.engine.state import EngineState
-from gammamesh.engine.track import Track, TrackState
-from gammamesh.engine.tracker import SIMULTANEOUS_S, is_past
+from gammamesh.engine.state.structures import EngineState
+from gammamesh.engine.tracking.track import Track, TrackState
+from gammamesh.engine.tracking.tracker import SIMULTANEOUS_S, is_past
 from gammamesh.model.decision import Source
 
 REMAINDER = 0.3

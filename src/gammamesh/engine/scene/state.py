@@ -6,7 +6,7 @@ from msgspec import Struct, field
 
 from gammamesh.engine.arrays import Point
 from gammamesh.engine.scene.components import Component
-from gammamesh.engine.site_memory import LongTermExcess
+from gammamesh.engine.state.site_memory import LongTermExcess
 
 
 class Rejection(NamedTuple):

@@ -3,15 +3,15 @@
 import math
 
 from gammamesh.engine.arrays import Point
+from gammamesh.engine.detection.thresholds import DEADLINE_S
 from gammamesh.engine.geometry import Geometry
 from gammamesh.engine.scene.components import Component
 from gammamesh.engine.scene.proposals import PEAK_SIGMAS
-from gammamesh.engine.site_memory import LongTermExcess
-from gammamesh.engine.state import EngineState
-from gammamesh.engine.thresholds import DEADLINE_S
-from gammamesh.engine.track import TrackState
-from gammamesh.engine.tracker import SIMULTANEOUS_S
-from gammamesh.engine.unverified import ITEM_REACH
+from gammamesh.engine.state.site_memory import LongTermExcess
+from gammamesh.engine.state.structures import EngineState
+from gammamesh.engine.tracking.track import TrackState
+from gammamesh.engine.tracking.tracker import SIMULTANEOUS_S
+from gammamesh.engine.verdict.unverified import ITEM_REACH
 
 
 def is_near_region(geometry: Geometry, point: Point) -> bool:

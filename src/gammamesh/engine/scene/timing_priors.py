@@ -5,7 +5,7 @@ import math
 import numpy as np
 
 from gammamesh.engine.arrays import NEVER_S, Floats, Span
-from gammamesh.engine.hypotheses import IMPOSSIBLE
+from gammamesh.engine.detection.hypotheses import IMPOSSIBLE
 from gammamesh.engine.scene.priors import ABSENT, Kind
 from gammamesh.engine.scene.window import Window
 

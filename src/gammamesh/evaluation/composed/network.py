@@ -22,8 +22,8 @@ from gammamesh.protocol.codec.packed import (
     sort_readings,
     unpack_readings,
 )
-from gammamesh.region.engine_checkpoint import EngineCheckpoint
-from gammamesh.region.scoring import LogSegment, Scorer
+from gammamesh.region.scoring.engine_checkpoint import EngineCheckpoint
+from gammamesh.region.scoring.scorer import LogSegment, Scorer
 from gammamesh.simulator.composed.events import (
     CALIBRATION_S,
     SURVEY_RADIUS_M,

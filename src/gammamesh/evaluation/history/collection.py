@@ -16,8 +16,8 @@ from gammamesh.evaluation.history.files import write_log, write_stamps
 from gammamesh.evaluation.history.tables import ReplicaLog, Stamps, pack_keys
 from gammamesh.model.plan import DeskPlan, ProcessPlan
 from gammamesh.model.site import RegionLayout
-from gammamesh.region.ledger import Ledger
-from gammamesh.region.store import RegionStore, decode_segment
+from gammamesh.region.log.received_ranges import Ledger
+from gammamesh.region.log.store import RegionStore, decode_segment
 from gammamesh.simulator.ground_truth.scenario import Scenario
 from gammamesh.simulator.ground_truth.sources import compute_excess
 from gammamesh.simulator.ground_truth.world import World

@@ -21,7 +21,7 @@ from gammamesh.evaluation.simulation.records import InvariantError
 from gammamesh.evaluation.simulation.site import START_S, SiteSpec
 from gammamesh.model.config.radio import RadioConfig
 from gammamesh.model.decision import Verdict
-from gammamesh.region.store import SEGMENT_ENTRY_COUNT
+from gammamesh.region.log.store import SEGMENT_ENTRY_COUNT
 from gammamesh.simulator.ground_truth.scenario import SourceTruth
 
 # Few detector links per node make even these small meshes relay.

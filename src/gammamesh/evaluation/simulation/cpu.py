@@ -1,6 +1,6 @@
 """The CPU time of a simulated node. Only scoring costs any."""
 
-from gammamesh.region.jobs import Scheduler
+from gammamesh.region.scoring.jobs import Scheduler
 
 STEP_CPU_S = 0.004
 """The mean time from one of the engine's pause points to the next, on a server core."""

@@ -11,7 +11,7 @@ from gammamesh.evaluation.simulation.records import InvariantError
 from gammamesh.evaluation.simulation.site import SiteSpec
 from gammamesh.model.config.radio import RadioConfig
 from gammamesh.model.decision import Decision, Verdict
-from gammamesh.region.entries import is_reading_entry
+from gammamesh.region.log.entries import is_reading_entry
 from gammamesh.simulator.ground_truth.scenario import SourceTruth
 
 Samples = dict[str, list[float]]

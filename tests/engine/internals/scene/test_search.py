@@ -15,7 +15,7 @@ from gammamesh.engine.scene.priors import Kind
 from gammamesh.engine.scene.proposals import Proposer
 from gammamesh.engine.scene.seeding import seed_components
 from gammamesh.engine.scene.state import SceneState
-from gammamesh.engine.state_codec import decode_state
+from gammamesh.engine.state.codec import decode_state
 from tests.engine.builders.companions import DISTANT, compute_excess, create_site
 from tests.engine.internals.scene.windows import build_window
 from tests.engine.misreporting import find_nearest

@@ -3,11 +3,11 @@
 import numpy as np
 
 from gammamesh.engine import Geometry
+from gammamesh.engine.detection.thresholds import compute_thresholds
 from gammamesh.engine.scene.detectors import Background, Detectors
 from gammamesh.engine.scene.priors import build_priors
 from gammamesh.engine.scene.time_axis import TimeAxis
 from gammamesh.engine.scene.window import Readings, Window
-from gammamesh.engine.thresholds import compute_thresholds
 from tests.engine.synthetic import CONFIG, START_S
 
 

@@ -1,0 +1,1 @@
+"""Finds new changes in the counts, and tests whether each is a source."""

@@ -1,0 +1,154 @@
+"""Finds the pages in which late readings may show a source, and has those scored again."""
+
+import numpy as np
+
+from gammamesh.engine.background.changes import ChangeKind
+from gammamesh.engine.background.history import FINE_PAGE_COUNT
+from gammamesh.engine.background.readings import LATE_S, PAGE_S, sum_rows
+from gammamesh.engine.detection.rerun import EngineFactory, Rerun
+from gammamesh.engine.pacing import get_backlog_s
+from gammamesh.engine.second_review import SecondReview
+from gammamesh.engine.tracking.past_sources import PastSources
+from gammamesh.engine.tracking.tracker import SIMULTANEOUS_S, is_late
+
+RECENT_S = LATE_S // 2
+"""[spec] Newer seconds are left to the review of the present."""
+
+MAX_PAGE_COUNT = 8
+"""[spec] Of one call. The archive restores at least this many pages around a late one."""
+
+LEADER_FITS_PER_S, FOLLOWER_FITS_PER_S, MAX_FIT_CREDIT = 12, 2, 24
+"""[spec] A fit and its tests take about 5 ms. The first fit of each page is not counted."""
+
+MAX_BACKLOG_S = 0.5
+"""[spec] No step starts once the present has waited this long, whatever the credit."""
+
+BRIEF_RISE_S, BRIEF_RISE_SIGMAS = 4, 3.5
+"""[tuned] A page is also tested as of the end of each such rise of one slot."""
+
+
+class LateReview:
+    """Sweeps the late pages, and those whose windows include them, from the oldest on.
+
+    A page stays among the store's late pages until no rerun needs it, so a restart repeats it.
+    """
+
+    def __init__(self, review: SecondReview, create_engine: EngineFactory) -> None:
+        self._review, self._create_engine = review, create_engine
+        self._history, self._state = review.history, review.history.state
+        self._store = review.history.store
+        self._sources = PastSources(review.geometry, review.history)
+        self._pending: set[int] = set()
+        self._rerun: Rerun | None = None
+        self._rerun_end_s = 0
+        self._fit_credit, self._credited_s = float(MAX_FIT_CREDIT), self._state.time_s
+
+    def review_pages(self, *, is_leader: bool) -> None:
+        store, time_s = self._store, self._state.time_s
+        credit = (LEADER_FITS_PER_S if is_leader else FOLLOWER_FITS_PER_S) * (
+            time_s - self._credited_s
+        )
+        self._fit_credit, self._credited_s = min(self._fit_credit + credit, MAX_FIT_CREDIT), time_s
+        if not store.late_pages:
+            return
+        store.late_pages -= store.deferred_pages
+        filling = store.list_filling_pages(self._review.geometry.own, time_s)
+        for number in store.late_pages - filling:
+            end = min(number + FINE_PAGE_COUNT, (time_s - RECENT_S - 1) // PAGE_S)
+            self._pending |= {number, *range(number, end)} & store.pages.keys()
+        self._pending -= filling
+        for _ in range(MAX_PAGE_COUNT):
+            if not (self._continue_rerun() and self._test_next_page(filling)):
+                break
+        needed = set(self._pending)
+        if self._rerun is not None:  # the archive restores the pages around the last of these
+            end = min(self._rerun_end_s // PAGE_S + FINE_PAGE_COUNT, time_s // PAGE_S) + 1
+            needed |= set(range(self._rerun.first_s // PAGE_S + 1, end))
+        store.deferred_pages, store.late_pages = needed - filling, needed | filling
+
+    def _continue_rerun(self) -> bool:
+        """Score up to `_rerun_end_s`. Return whether there is credit for a further page."""
+        while (rerun := self._rerun) and rerun.state.time_s + 1 < self._rerun_end_s:
+            if not self._has_spare_time():
+                return False
+            fit_count = rerun.fit_count
+            rerun.review_next(self._store, self._rerun_end_s)
+            self._fit_credit -= rerun.fit_count - fit_count
+            if rerun.state.time_s + 1 == self._rerun_end_s:
+                self._sources.adopt_findings(rerun, is_last=False)
+        return self._has_spare_time()
+
+    def _has_spare_time(self) -> bool:
+        return self._fit_credit > 0 and get_backlog_s() < MAX_BACKLOG_S
+
+    def _test_next_page(self, filling: set[int]) -> bool:
+        """Start, extend or finish the rerun, or pass a page. Return whether it has done any.
+
+        A rerun that needs one of the pages that are `filling` waits for it.
+        """
+        rerun, known_s = self._rerun, self._state.time_s - RECENT_S
+        if rerun is None and not self._pending:
+            return False
+        number = self._rerun_end_s // PAGE_S if rerun else min(self._pending)
+        end_s = min((number + 1) * PAGE_S, known_s)
+        is_needed = rerun is not None and self._is_unsettled(rerun)
+        if is_needed and number in filling:
+            return False
+        if number in self._pending:
+            self._pending.remove(number)
+            self._fit_credit += 1
+            is_needed = is_needed or self._may_hide_source(number * PAGE_S, end_s)
+        if rerun is None and is_needed:
+            geometry, first_s = self._review.geometry, (number - 1) * PAGE_S
+            self._rerun = Rerun(geometry, self._state, first_s, self._create_engine)
+        elif rerun is not None and not (is_needed and end_s > self._rerun_end_s):
+            self._sources.adopt_findings(rerun, is_last=True)
+            self._rerun = None
+        self._rerun_end_s = end_s
+        return True
+
+    def _is_unsettled(self, rerun: Rerun) -> bool:
+        """Return whether later pages may confirm, move or end a source that only `rerun` has."""
+        return rerun.has_suspicion or any(
+            not (finding.is_complete or self._sources.is_followed(rerun, finding))
+            for finding in rerun.list_findings()
+        )
+
+    def _may_hide_source(self, first_s: int, end_s: int) -> bool:
+        """Return whether those seconds have a rise, or a source that was fitted without them."""
+        spans = [
+            span
+            for change in self._state.changes.values()
+            for span in (change.start, change.end)
+            if change.kind is ChangeKind.SOURCE and change.passage is None
+            if span and span[1] - span[0] > SIMULTANEOUS_S
+        ]
+        spans += [(t.first_s, t.last_s + 1) for t in self._state.tracks if is_late(t)]
+        if any(first_s < high_s and low_s < end_s for low_s, high_s in spans):
+            return True
+        for time_s in (end_s, *self._list_brief_rises(end_s)):
+            self._fit_credit -= 1
+            if self._review.reviewer.has_rise(self._history.fit(time_s, is_fine=True)):
+                return True
+        return False
+
+    def _list_brief_rises(self, end_s: int) -> list[int]:
+        """Return a time for each BRIEF_RISE_S with a high slot, in the page before `end_s`.
+
+        It is the second in which that rise ends, if that is within BRIEF_RISE_S.
+        """
+        first_s = end_s - 2 * PAGE_S
+        counts = self._history.read_counts(first_s, end_s + BRIEF_RISE_S)
+        edges = np.arange(0, 2 * PAGE_S + 1, BRIEF_RISE_S)
+        totals, exposures_s = sum_rows(counts, edges)
+        means_cps = totals.sum(axis=0) / exposures_s.sum(axis=0).clip(1)
+        expected = exposures_s * means_cps
+        is_high = totals > expected + BRIEF_RISE_SIGMAS * np.sqrt(expected + 1)
+        times_s = set()
+        for index in np.flatnonzero(is_high.any(axis=1) & (edges[1:] > PAGE_S)):
+            rows = counts[edges[index] :][: 2 * BRIEF_RISE_S]
+            midpoints_cps = (totals[index] / exposures_s[index].clip(1) + means_cps) / 2
+            scores = ((rows - midpoints_cps) * (rows >= 0)) @ is_high[index]
+            length_s = int(scores.cumsum().argmax()) + 1
+            times_s.add(first_s + int(edges[index]) + (length_s % len(rows) or BRIEF_RISE_S))
+        return sorted(times_s)

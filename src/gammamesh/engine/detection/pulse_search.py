@@ -1,0 +1,173 @@
+"""Finds and times the pulses of a source that lifts no single detector enough to stand out.
+
+Each cell's detectors are summed into one series. A two-state hidden Markov model finds irregular
+pulses in it. Periodic ones are found at a lower strength, by a harmonic sum and epoch folding.
+"""
+
+import math
+from collections.abc import Iterator
+from typing import NamedTuple
+
+import numpy as np
+from scipy import fft, sparse
+from scipy.ndimage import minimum_filter1d, uniform_filter1d
+from scipy.special import logit
+
+from gammamesh.engine.arrays import Counts, Flags, Floats, Point, compile_kernel
+from gammamesh.engine.detection.classifier import PEAK_REACH
+from gammamesh.engine.detection.thresholds import Thresholds
+from gammamesh.engine.geometry import Geometry, build_grid
+from gammamesh.engine.parameters import PARAMETERS
+
+ON_S, OFF_S, PULSE_SIGMAS = 10.0, 50.0, 1.3
+"""[tuned] The model's mean durations, and the z of each second of a pulse."""
+MAX_ON_S = 32
+"""[tuned] A longer pulse is what the moving mean leaves of a step."""
+BLOCK_S, MAX_BLOCK_SHARE = 128, 0.4
+"""[spec] One block gives at most this share of the evidence, so no single event gives it all."""
+CELL_SPACINGS, TAP_COUNT = 0.5, 12
+"""[tuned] The distance between the tested positions, and the detectors that each one uses."""
+MIN_PERIOD_S, MAX_PERIOD_S, HARMONIC_COUNT, PADDING_FACTOR = 12, 170, 3, 4
+"""[tuned] The periods that are searched, the harmonics of each, and the transform's padding."""
+PERIODIC_NATS = 23.0
+"""[spec] The harmonic sum that noise reaches about once in a thousand searches of a region."""
+RECURRENT_SIGMAS = 3.5
+"""[tuned] The z of periodic pulses without their two best blocks, which one event can fill."""
+
+_PHASES, _DUTIES = np.arange(24) / 24, np.array([1 / 16, 1 / 9, 1 / 6, 1 / 4, 1 / 2])
+_FOLDING_NATS = math.log(len(_PHASES) * len(_DUTIES) * 128)
+"""The cost of the choice of a phase, a duty cycle, and one of the resolved periods."""
+
+
+class Pulses(NamedTuple):
+    """The seconds `is_on` at `point`, and the log of the number of such choices."""
+
+    point: Point
+    is_on: Flags
+    timing_nats: float
+
+
+def count_timing_nats(is_on: Flags) -> float:
+    """Return the cost of the start and the duration of each irregular pulse of `is_on`."""
+    return np.count_nonzero(is_on[1:] & ~is_on[:-1]) * math.log(ON_S * OFF_S)
+
+
+class PulseSearch:
+    def __init__(self, geometry: Geometry, thresholds: Thresholds) -> None:
+        self._geometry, self._min_nats = geometry, thresholds.suspicion
+        step_m = max(CELL_SPACINGS * geometry.spacing_m, geometry.cell_m)
+        self._points = build_grid(*geometry.build_axes(step_m))
+        self._slots, self._responses = geometry.compute_nearest_responses(self._points, TAP_COUNT)
+
+    def find_pulses(self, counts: Counts) -> Iterator[Pulses]:
+        """Yield the pulses in `counts` [seconds, slots]: the periodic ones, then irregular ones."""
+        series = self._sum_cells(counts)
+        frequencies_hz, powers = _sum_harmonics(series)
+        nats = powers.max(axis=1)
+        for cell, point in self._list_peaks(nats, nats >= PERIODIC_NATS):
+            is_on = _fold_pulses(series[cell], frequencies_hz[powers[cell].argmax()])
+            if _is_recurrent(series[cell], is_on) and not _has_step(series[cell]):
+                yield Pulses(point, is_on, _FOLDING_NATS)
+        block_nats = _score_blocks(series)
+        capped_nats = block_nats.clip(max=MAX_BLOCK_SHARE * self._min_nats).sum(axis=1)
+        for cell, point in self._list_peaks(block_nats.sum(axis=1), capped_nats >= self._min_nats):
+            if not _has_step(series[cell]):
+                is_on = _decode_pulses(series[cell])
+                yield Pulses(point, is_on, count_timing_nats(is_on))
+
+    def _sum_cells(self, counts: Counts) -> Floats:
+        """Return the z [cells, seconds] of a source in each cell."""
+        sigmas, sds_cps = _standardize_counts(counts)
+        taps = self._responses / sds_cps[self._slots]
+        taps /= np.linalg.norm(taps, axis=1, keepdims=True) + 1e-30
+        parts = taps.ravel(), self._slots.ravel(), np.arange(0, taps.size + 1, TAP_COUNT)
+        series: Floats = sparse.csr_array(parts, shape=(len(taps), len(sigmas))) @ sigmas
+        return series
+
+    def _list_peaks(self, nats: Floats, is_found: Flags) -> Iterator[tuple[int, Point]]:
+        """Yield the separate cells of `is_found` with their points, the highest `nats` first."""
+        while is_found.any():
+            cell = int(np.where(is_found, nats, -np.inf).argmax())
+            x_m, y_m = self._points[cell].tolist()
+            distances_m = np.hypot(*(self._points - (x_m, y_m)).T)
+            is_found = is_found & (distances_m > PEAK_REACH * self._geometry.spacing_m)
+            yield cell, (x_m, y_m)
+
+
+def _standardize_counts(counts: Counts) -> tuple[Floats, Floats]:
+    """Return the z [slots, seconds] against a moving mean, and each slot's standard deviation."""
+    values, is_read = counts.T.clip(0).astype(float), (counts.T >= 0).astype(float)
+    shares = uniform_filter1d(is_read, BLOCK_S).clip(1 / BLOCK_S)
+    errors = (values - uniform_filter1d(values, BLOCK_S) / shares) * is_read
+    squares = np.maximum((errors**2).sum(axis=1), values.sum(axis=1))
+    sds_cps = np.where(squares > 0, np.sqrt(squares / is_read.sum(axis=1).clip(1)), np.inf)
+    sigmas = errors / sds_cps[:, None]
+    sigmas -= is_read * sigmas.sum(axis=0) / is_read.sum(axis=0).clip(1)
+    return np.ascontiguousarray(sigmas), sds_cps
+
+
+@compile_kernel
+def _filter_states(sigmas: Floats, priors: Floats) -> float:
+    """Return the nats of pulses in `sigmas`. `priors` gets P(on), given the earlier seconds."""
+    on, ratio, nats = ON_S / (ON_S + OFF_S), 1.0, 0.0
+    for second in range(len(sigmas)):
+        priors[second] = on
+        joint = on * math.exp(PULSE_SIGMAS * (sigmas[second] - PULSE_SIGMAS / 2))
+        total = joint + 1 - on
+        on, ratio = 1 / OFF_S + joint / total * (1 - 1 / ON_S - 1 / OFF_S), ratio * total
+        if ratio > 1e100:
+            nats, ratio = nats + math.log(ratio), 1.0
+    return nats + math.log(ratio)
+
+
+@compile_kernel
+def _score_blocks(series: Floats) -> Floats:
+    """Return the nats [cells, blocks] of pulses in `series` [cells, seconds]."""
+    nats, priors = np.zeros((len(series), series.shape[1] // BLOCK_S)), np.empty(BLOCK_S)
+    for cell in range(len(series)):
+        for block in range(nats.shape[1]):
+            nats[cell, block] = _filter_states(series[cell][block * BLOCK_S :][:BLOCK_S], priors)
+    return nats
+
+
+def _decode_pulses(sigmas: Floats) -> Flags:
+    """Return the seconds of `sigmas` that are more likely on than off. The chain is reversible."""
+    forward, backward = np.empty((2, len(sigmas)))
+    _filter_states(sigmas, forward)
+    _filter_states(sigmas[::-1].copy(), backward)
+    log_odds = logit(forward) + logit(backward[::-1]) - math.log(ON_S / OFF_S)
+    is_on: Flags = log_odds + PULSE_SIGMAS * (sigmas - PULSE_SIGMAS / 2) > 0
+    return is_on
+
+
+def _has_step(sigmas: Floats) -> bool:
+    return bool(minimum_filter1d(_decode_pulses(sigmas), MAX_ON_S, mode="constant").any())
+
+
+def _sum_harmonics(series: Floats) -> tuple[Floats, Floats]:
+    """Return the frequencies, and the power [cells, frequencies] of their harmonics in nats."""
+    length_s = PADDING_FACTOR * series.shape[1]
+    pairs = (series[:, :-1:2] + series[:, 1::2]).astype(np.float32)
+    spectra = fft.rfft(pairs, length_s // 2)
+    powers = (spectra.real**2 + spectra.imag**2) / series.shape[1]
+    indexes = np.arange(length_s // MAX_PERIOD_S, length_s // MIN_PERIOD_S)
+    harmonics = [powers[:, order * indexes] for order in range(1, HARMONIC_COUNT + 1)]
+    return indexes / length_s, np.sum(harmonics, axis=0)
+
+
+def _fold_pulses(sigmas: Floats, frequency_hz: float) -> Flags:
+    """Return the likeliest pulses of `frequency_hz` in `sigmas`, or none if dips fit better."""
+    phases = (np.arange(len(sigmas)) * frequency_hz - _PHASES[:, None]) % 1
+    masks = (phases < _DUTIES[:, None, None]).reshape(-1, len(sigmas))
+    scores = masks @ (sigmas - sigmas.mean()) / (masks.std(axis=1) + 1e-9) / math.sqrt(len(sigmas))
+    is_dip = (scores.min() ** 2 - scores.max() ** 2) / 2 > PARAMETERS.exclusion_nats
+    is_on: Flags = masks[scores.argmax()] & ~is_dip
+    return is_on
+
+
+def _is_recurrent(sigmas: Floats, is_on: Flags) -> bool:
+    """Return whether the pulses `is_on` have RECURRENT_SIGMAS in `sigmas`."""
+    template, starts = is_on - is_on.mean(), np.arange(0, len(sigmas), BLOCK_S)
+    scores, informations = np.add.reduceat([template * sigmas, template**2], starts, axis=1)
+    blocks = scores.argsort()[:-2]
+    return bool(scores[blocks].sum() > RECURRENT_SIGMAS * math.sqrt(informations[blocks].sum()))

@@ -1,0 +1,1 @@
+"""Turns tracks into incidents, with one id for each source, and publishes decisions."""

@@ -1,0 +1,1 @@
+"""What an engine has learned, its stored form, and the migrations of that form."""

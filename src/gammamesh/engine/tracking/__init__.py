@@ -1,0 +1,1 @@
+"""Follows each accepted source as it stands, moves, changes and ends."""

@@ -1,0 +1,188 @@
+"""Gives the region the sources that a rerun has found: new ones, and better estimates of old."""
+
+import math
+
+import numpy as np
+from msgspec.structs import replace
+
+from gammamesh.engine.arrays import Flags, Span
+from gammamesh.engine.background.changes import Change, ChangeKind, build_transient
+from gammamesh.engine.background.history import History
+from gammamesh.engine.detection.classifier import PEAK_REACH
+from gammamesh.engine.detection.rerun import Finding, Rerun
+from gammamesh.engine.geometry import Geometry
+from gammamesh.engine.incidents.lifecycle import Event, Incident, State, apply_event
+from gammamesh.engine.incidents.trails import extend_trail, get_span, measure_mismatches
+from gammamesh.engine.parameters import PARAMETERS
+from gammamesh.engine.tracking.track import Track, TrackState
+from gammamesh.engine.tracking.tracker import FRINGE_SHARE, is_late
+
+MATCHED_S = 8
+"""[tuned] Two trails that agree for this long, or in half of their seconds, are of one source."""
+
+MIN_MASK_S = 4
+"""[tuned] Two estimates of one onset differ by less."""
+
+
+class PastSources:
+    def __init__(self, geometry: Geometry, history: History) -> None:
+        self._spacing_m, self._history, self._state = geometry.spacing_m, history, history.state
+
+    def is_followed(self, rerun: Rerun, finding: Finding) -> bool:
+        """Return whether the region knows the later course of `finding` from timely readings."""
+        incident = self._find_incident(rerun, finding)
+        return incident is not None and not _is_replaceable(incident, finding)
+
+    def adopt_findings(self, rerun: Rerun, *, is_last: bool) -> None:
+        """Record the sources of `rerun` in the background model, each under its incident.
+
+        One that it still follows counts as ended for now, unless this call `is_last`.
+        """
+        for finding in rerun.list_findings():
+            if not finding.is_complete and (is_last or rerun.is_confirmed(finding)):
+                finding.is_complete = is_last or rerun.has_ended(finding)
+                self._adopt_finding(rerun, finding)
+
+    def _adopt_finding(self, rerun: Rerun, finding: Finding) -> None:
+        state, incident = self._state, self._find_incident(rerun, finding)
+        if incident is None and finding.best and not self._may_be_known_later(finding):
+            state.incidents.append(incident := Incident(since_s=state.time_s))
+        if incident is None:
+            return
+        changes, span = list(rerun.list_changes(finding)), (rerun.first_s, rerun.state.time_s + 1)
+        # An incomplete finding is adopted as an ended track, which must not replace a live one.
+        is_adoptable = finding.is_complete or incident.live_track is None
+        if finding.best is not None and is_adoptable and _is_replaceable(incident, finding):
+            self._replace_track(incident, finding, changes, span)
+        elif finding.is_complete:
+            self._add_unknown_parts(incident.track, changes, span)
+        for segment in finding.incident.trail:
+            extend_trail(incident.trail, segment, self._spacing_m)
+
+    def _may_be_known_later(self, finding: Finding) -> bool:
+        """Return whether the source of `finding` may yet reach the start of a known trail."""
+        if finding.is_complete or (track := finding.incident.live_track) is None:
+            return False
+        speed_m_s = PARAMETERS.max_speed_m_s * (track.state is TrackState.MOVING)
+        return any(
+            math.dist(start.point, track.estimate.point)
+            < PEAK_REACH * self._spacing_m + speed_m_s * (start.first_s - track.last_s)
+            for incident in self._state.incidents
+            if incident.trail and (start := min(incident.trail)).first_s > track.last_s
+        )
+
+    def _find_incident(self, rerun: Rerun, finding: Finding) -> Incident | None:
+        """Return the region's incident whose trail is that of `finding`.
+
+        In each second, a trail counts only for the source of the rerun that is nearest to it.
+        """
+        incidents = [item for item in self._state.incidents if item.state is not State.MERGED]
+        if finding.origin in incidents:
+            return finding.origin
+        if not (trail := finding.incident.trail):
+            return None
+        span, best, best_s = get_span(trail), None, 0
+        trails = [trail, *(item.incident.trail for item in rerun.list_findings())]
+        for incident in incidents:
+            rows = np.array(
+                [measure_mismatches(incident.trail, item, span, self._spacing_m) for item in trails]
+            )
+            matched_s = int(np.count_nonzero((rows[0] < 1) & (rows.argmin(axis=0) == 0)))
+            if matched_s > best_s and matched_s >= min(MATCHED_S, np.isfinite(rows[0]).sum() / 2):
+                best, best_s = incident, matched_s
+        return best
+
+    def _replace_track(
+        self, incident: Incident, finding: Finding, changes: list[Change], span: Span
+    ) -> None:
+        """Give `incident` the track of `finding`, and its `changes` for those within `span`."""
+        state, known, best = self._state, incident.track, finding.best
+        assert best is not None
+        keys = []
+        if known is not None:
+            state.tracks.remove(known)
+            keys = self._withdraw_changes(known, span[0])
+            if known.citation and known.citation.first_s < span[0] and finding.origin:
+                best = max(best, known, key=lambda track: track.estimate.statistic)
+        live = finding.incident.live_track if finding.is_complete else None
+        track = replace(live or best, found_s=state.time_s, change_id=-1, earlier_change_ids=keys)
+        track.path = track.steps_cps = track.reported_course = None
+        track.passage_ids = {}
+        if live is None:
+            track.state, track.ended_s = TrackState.ENDED, state.time_s
+            track.course, track.velocity_m_s = None, (0.0, 0.0)
+        for change in changes:
+            if change.end is None and live is not None:
+                track.change_id = self._add_change(change)
+            elif (end_s := change.end[1] if change.end else span[1]) > state.edges_s[0]:
+                keys.append(self._add_change(_build_past_change(change, (change.start[0], end_s))))
+        state.tracks.append(track)
+        incident.track = finding.adopted = track
+        if incident.id is None:
+            apply_event(incident, Event.RECOVERED, state.time_s)
+
+    def _withdraw_changes(self, track: Track, first_s: int) -> list[int]:
+        """Remove the changes of `track` that last beyond `first_s`. Return the others' keys."""
+        changes = self._state.changes
+        for key in changes.keys() & {track.change_id, *track.earlier_change_ids}:
+            if (end := changes[key].end) is None or end[1] > first_s:
+                self._history.reopen(changes.pop(key).start)
+        return [key for key in track.earlier_change_ids if key in changes]
+
+    def _add_unknown_parts(self, track: Track | None, changes: list[Change], span: Span) -> None:
+        """Add the seconds of `changes` within `span` that the background model lacks."""
+        keys = []
+        for change in changes:
+            first_s = max(change.start[0], span[0], int(self._state.edges_s[0]))
+            end_s = change.end[1] if change.end else span[1]
+            if end_s <= first_s:
+                continue
+            is_unknown = self._find_unknown_seconds(track, change, (first_s, end_s))
+            edges_s = first_s + np.flatnonzero(np.diff(is_unknown, prepend=False, append=False))
+            keys += [
+                self._add_change(_build_past_change(change, (low_s, high_s)))
+                for low_s, high_s in edges_s.reshape(-1, 2).tolist()
+                if high_s - low_s >= MIN_MASK_S
+            ]
+        if track is not None:
+            track.earlier_change_ids[:0] = keys
+
+    def _find_unknown_seconds(self, track: Track | None, change: Change, span: Span) -> Flags:
+        """Return the seconds of `span` in which neither `track` nor another source has `change`."""
+        is_unknown, excess = np.ones(span[1] - span[0], bool), change.excess
+        own_keys = track.earlier_change_ids if track else []
+        for key, other in self._state.changes.items():
+            is_same = np.minimum(other.excess, excess) @ excess >= FRINGE_SHARE * excess @ excess
+            is_same |= key in own_keys and other.passage is not None
+            if is_same and other.kind is ChangeKind.SOURCE:
+                end_s = other.end[1] if other.end else span[1]
+                is_unknown[max(other.start[0] - span[0], 0) : max(end_s - span[0], 0)] = False
+        return is_unknown
+
+    def _add_change(self, change: Change) -> int:
+        for span in filter(None, (change.start, change.end)):
+            self._history.reopen(span)
+        return self._state.add_change(change)
+
+
+def _build_past_change(change: Change, span: Span) -> Change:
+    """Return `change` if it is a passage of that `span`, and otherwise a mask of its excess.
+
+    The rerun has tested those seconds. The region's coarser bins cannot resolve their steps.
+    """
+    if change.passage is not None and change.start == span:
+        return change
+    return build_transient(change.point, change.excess, span)
+
+
+def _is_replaceable(incident: Incident, finding: Finding) -> bool:
+    """Return whether only late readings have shown the source, or no region has listed it.
+
+    One that stood at the start of the rerun, and still does, is left to the region's own tests.
+    """
+    if incident is finding.origin and incident.live_track is not None:
+        return False
+    if incident.id is None and incident.live_track is None:
+        return True
+    track = incident.track
+    return track is not None and (is_late(track) or track is finding.adopted)

@@ -1,0 +1,1 @@
+"""Decides where the counts exclude a source, and so whether a region is `clear`."""

@@ -1,0 +1,1 @@
+"""A replica's log time, and its mapping to site time."""

@@ -1,0 +1,1 @@
+"""Exchanges border readings and open incidents with adjacent regions."""

@@ -1,0 +1,1 @@
+"""Moves readings from the mesh into log entries."""

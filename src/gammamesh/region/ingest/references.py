@@ -1,0 +1,311 @@
+"""Entries by reference: the leader omits the counts, which its followers have heard themselves.
+
+A reference is a length byte, that much parity, and the start of the entry, through its keys. A
+follower codes the entry again, and consensus compares its digest with the leader's. So nothing here
+can put a wrong entry in a log. A follower requests the counts that the parity cannot supply.
+"""
+
+import math
+from dataclasses import dataclass, field
+
+import numpy as np
+
+from gammamesh.consensus.limits import MAX_BUFFERED_ENTRY_COUNT
+from gammamesh.consensus.messages import expand_index_tag, get_index_tag
+from gammamesh.consensus.node import RaftNode
+from gammamesh.model.errors import ProtocolError
+from gammamesh.protocol.codec import parity
+from gammamesh.protocol.codec.count_requests import (
+    CountReply,
+    CountRequest,
+    decode_reply,
+    decode_request,
+    encode_reply,
+    encode_request,
+)
+from gammamesh.protocol.codec.packed import (
+    NO_KEYS,
+    NO_READINGS,
+    PackedReadings,
+    sort_readings,
+    unpack_floors,
+)
+from gammamesh.protocol.link.port import FRAME_OVERHEAD_BYTES, Priority, Radio
+from gammamesh.region import messages
+from gammamesh.region.ingest.pending import PendingReadings
+from gammamesh.region.log.entries import is_reading_entry
+from gammamesh.region.log.received_ranges import EntryKeys, Ledger
+from gammamesh.region.log.tail import LogTail
+
+MAX_DATAGRAM_BYTES = 200
+MIN_KEPT_ENTRY_COUNT = 64
+CATCH_UP_LAG_COUNT = 6
+"""A request this far behind the commit says nothing about new entries, which precede its reply."""
+DIGEST_BYTES, MIN_SAVED_BYTES = 7, 8
+MAX_REQUESTED_SHARE, SHARE_DECAY = 0.7, 1 / 8
+"""Entries carry their counts while the followers together request more than this share of them.
+
+The share is a running mean. It decays meanwhile, so that a reference is tried again.
+"""
+REPLY_SHARE = 0.15
+"""Of an entry's size, about what the replies to its reference take."""
+PARITY_RISE_BYTES, PARITY_FALL_BYTES, MIN_PARITY_BYTES = 2.0, 0.6, 10
+"""Parity grows with each request and shrinks with each entry, so 3 entries in 10 cause a request.
+
+Less than the minimum would not replace one relay's counts, and is not sent.
+"""
+NEEDED_PARITY_FALL_BYTES = 0.1
+"""Without a spare follower, each request delays a commit by a round trip, so 1 in 20 causes one."""
+COMMIT_WAIT_S, REPLY_DELAY_S = 0.1, 0.9
+"""If another follower commits the entry this soon, the reply waits for the next entry's frame."""
+
+REQUEST_INTERVALS_S = (1.3, 1.3, 1.3, 2.6, 5.0, 8.0)
+"""How long each request for the counts of one entry awaits its reply.
+
+After the last, or if the leader lacks the counts, the follower has it send the whole entry.
+"""
+MAX_PENDING_REQUEST_COUNT = 6
+MAX_SILENCE_S = 0.3
+"""A request is repeated only if the leader has been heard since this long before its deadline."""
+
+
+def estimate_cost_bytes(data: bytes, reference: bytes | None) -> float:
+    """Return what the leader transmits for the entry `data`."""
+    if reference is None:
+        return len(data)
+    return len(reference) + DIGEST_BYTES + REPLY_SHARE * len(data)
+
+
+class ReferenceSender:
+    """The leader's half. It uses references unless the followers lack most of the counts."""
+
+    def __init__(self, peer_addresses: dict[int, int], radio: Radio, raft: RaftNode) -> None:
+        self.are_heads_shared = False
+        """Whether the followers hear the detectors that this replica hears."""
+        self._peer_addresses = peer_addresses
+        self._radio = radio
+        self._raft = raft
+        self._readings: dict[int, PackedReadings] = {}
+        """By log index, for the references that a follower may still have to rebuild."""
+        self._replies: dict[tuple[int, int], bytes] = {}
+        """By rank and log index."""
+        self._reply_deadline = math.inf
+        self._requested_share = self._parity_bytes = 0.0
+        self._replied_at: dict[tuple[int, int], float] = {}
+        """By rank and log index: when the last reply is expected to arrive."""
+
+    def record_entry(self, log_index: int, readings: PackedReadings) -> None:
+        """Call on every replica for each entry, since the next leader may be asked for counts."""
+        self._readings[log_index] = readings
+        first_index, leadership = log_index - MIN_KEPT_ENTRY_COUNT, self._raft.leadership
+        for stream in leadership.streams.values() if leadership else ():
+            first_index = first_index if stream.is_silent else min(first_index, stream.match_index)
+        first_index = max(first_index, log_index - MAX_BUFFERED_ENTRY_COUNT)
+        while (oldest_index := next(iter(self._readings))) <= first_index:
+            del self._readings[oldest_index]
+            for rank in self._peer_addresses:
+                self._replied_at.pop((rank, oldest_index), None)
+
+    def build_reference(
+        self, data: bytes, key_bytes: int, readings: PackedReadings
+    ) -> bytes | None:
+        """Return any reference to send for the next entry, whose keys take `key_bytes`."""
+        if not self.are_heads_shared or self._raft.leadership is None:
+            return None
+        self._requested_share *= 1 - SHARE_DECAY
+        saved_bytes = len(data) - key_bytes - DIGEST_BYTES
+        if saved_bytes < MIN_SAVED_BYTES or self._requested_share > MAX_REQUESTED_SHARE:
+            return None
+        has_spare = self._raft.leadership.has_spare_follower()
+        fall_bytes = PARITY_FALL_BYTES if has_spare else NEEDED_PARITY_FALL_BYTES
+        self._parity_bytes = max(self._parity_bytes - fall_bytes, 0)
+        byte_count = min(int(self._parity_bytes), saved_bytes // 2 if has_spare else saved_bytes)
+        if byte_count < MIN_PARITY_BYTES or not parity.is_protectable(readings[1]):
+            return b"\0" + data[:key_bytes]
+        counts = sort_readings(readings)[1]
+        return bytes([byte_count]) + parity.compute_parity(counts, byte_count) + data[:key_bytes]
+
+    def receive_request(self, rank: int, payload: bytes, now: float) -> None:
+        index_tag, flags = decode_request(payload)
+        if not self._raft.is_leader:
+            return
+        log_index = expand_index_tag(index_tag, self._raft.last_position.log_index)
+        if (replied_at := self._replied_at.get((rank, log_index))) is None:
+            if not self._is_for_catch_up(log_index):
+                self._requested_share += SHARE_DECAY * flags.sum() / max(len(flags), 1)
+                self._parity_bytes = min(
+                    self._parity_bytes + PARITY_RISE_BYTES, parity.MAX_PARITY_BYTES
+                )
+        elif now - self._radio.get_frame_transit_s() < replied_at:
+            return  # The request left before the reply arrived.
+        counts = sort_readings(self._readings.get(log_index, NO_READINGS))[1]
+        counts = counts[flags > 0] if len(counts) == len(flags) else NO_KEYS
+        reply = encode_reply(CountReply(index_tag, rank, counts))
+        self._replies[rank, log_index] = messages.COUNT_REPLY + reply
+        self._reply_deadline = min(self._reply_deadline, now + COMMIT_WAIT_S)
+
+    def poll(self, now: float) -> float:
+        """Send the replies that are due, to all followers, so that they share the entry's tags."""
+        if now < self._reply_deadline:
+            return self._reply_deadline
+        radio, replies = self._radio, self._replies
+        self._replies, self._reply_deadline = {}, math.inf
+        for (rank, log_index), reply in replies.items():
+            peer = self._peer_addresses[rank]
+            priority = Priority.FRESH if self._is_for_catch_up(log_index) else Priority.CONTROL
+            delay_s = 0.0 if log_index > self._raft.log.commit_index else REPLY_DELAY_S
+            if len(reply) > MAX_DATAGRAM_BYTES:
+                radio.send(peer, reply, priority, now, reliable=True)
+            else:
+                peers = list(filter(radio.has_session, self._peer_addresses.values()))
+                radio.multicast(peers, reply, priority, now, delay_s=delay_s)
+            byte_count = radio.get_transmitter_backlog_bytes(peer, priority)
+            start_at = max(radio.get_busy_until(peer), now + delay_s)
+            frame_s = (byte_count + FRAME_OVERHEAD_BYTES) / radio.bytes_per_s
+            if log_index in self._readings:
+                self._replied_at[rank, log_index] = start_at + frame_s
+        return math.inf
+
+    def _is_for_catch_up(self, log_index: int) -> bool:
+        return log_index < self._raft.log.commit_index - CATCH_UP_LAG_COUNT
+
+
+@dataclass(slots=True)
+class _Reference:
+    """`counts` holds the known ones, by key. Requests are for `requested_keys`, until a reply."""
+
+    entry: EntryKeys
+    parity: bytes
+    counts: dict[int, int] = field(default_factory=dict)
+    requested_keys: list[int] = field(default_factory=list)
+    request_count: int = 0
+    request_deadline: float = -math.inf
+    has_failed: bool = False
+
+    @property
+    def is_complete(self) -> bool:
+        return len(self.counts) == len(self.entry.keys)
+
+    def collect_counts(self, pending: PendingReadings) -> None:
+        self.counts |= pending.get_counts(self.list_missing_keys())
+        if self.parity and not self.is_complete:
+            keys = self.entry.keys.tolist()
+            recovered = parity.recover_counts(list(map(self.counts.get, keys)), self.parity)
+            self.counts |= {keys[index]: count for index, count in recovered.items()}
+
+    def list_missing_keys(self) -> list[int]:
+        return [key for key in self.entry.keys.tolist() if key not in self.counts]
+
+    def list_needed_keys(self) -> list[int]:
+        """Return enough of the missing keys for the parity to supply the rest, if it can."""
+        keys = self.list_missing_keys()
+        return keys[len(self.parity) :] or keys
+
+
+class EntryRebuilder:
+    """The follower's half. It reads the keys of later entries while one waits for its counts."""
+
+    raft: RaftNode
+
+    def __init__(self, radio: Radio, pending: PendingReadings, tail: LogTail) -> None:
+        self._radio = radio
+        self._pending = pending
+        self._tail = tail
+        self._references: dict[int, _Reference] = {}
+        """By log index."""
+        self._key_ledger, self._key_index, self._term = Ledger(), -1, -1
+        """It has the keys through that index of that term's leader, and no counts."""
+
+    def rebuild_entry(self, log_index: int, data: bytes) -> bytes | None:
+        """The `RebuildEntry` of consensus. An empty result never matches a digest."""
+        if (ledger := self._tail.get_ledger(self.raft.log, log_index - 1)) is None:
+            return None
+        if self._term != self.raft.term or log_index not in self._references:
+            self._key_ledger, self._key_index = ledger.copy(), log_index - 1
+            self._references, self._term = {}, self.raft.term
+            self._read_keys(data, is_reference=True)
+        reference = self._references[log_index]
+        if not (reference.is_complete or reference.has_failed):
+            reference.collect_counts(self._pending)
+            if not reference.is_complete:
+                return None
+        del self._references[log_index]
+        if reference.has_failed:
+            return b""
+        time_s, keys, floors = reference.entry
+        readings = np.array([keys, [reference.counts[key] for key in keys.tolist()]], np.int64)
+        return ledger.copy().append_packed(time_s, readings, unpack_floors(floors))
+
+    def receive_reply(self, payload: bytes) -> None:
+        index_tag, rank, counts = decode_reply(payload)
+        reference = self._references.get(expand_index_tag(index_tag, self._key_index))
+        if rank == self.raft.rank and reference is not None and not reference.is_complete:
+            if len(counts) == len(reference.requested_keys):
+                reference.counts |= zip(reference.requested_keys, counts.tolist(), strict=True)
+                reference.requested_keys, reference.request_deadline = [], -math.inf
+                reference.collect_counts(self._pending)
+            reference.has_failed |= not len(counts)
+
+    def poll(self, leader: int | None, now: float) -> float:
+        """Retry the waiting references, and request their missing counts. Return a deadline."""
+        receiver = self.raft.receiver
+        if receiver.is_waiting:
+            self.raft.retry_references()
+        if not receiver.is_waiting or leader is None or self._term != self.raft.term:
+            return math.inf
+        while (payload := receiver.get_payload(self._key_index + 1)) is not None:
+            self._read_keys(payload.data, is_reference=payload.digest is not None)
+        self._references = {
+            log_index: reference
+            for log_index, reference in self._references.items()
+            if receiver.get_payload(log_index) is not None
+        }
+        incomplete = [
+            item
+            for item in self._references.items()
+            if not (item[1].is_complete or item[1].has_failed)
+        ]
+        return min(
+            (
+                self._request_counts(leader, *item, now)
+                for item in incomplete[:MAX_PENDING_REQUEST_COUNT]
+            ),
+            default=math.inf,
+        )
+
+    def _read_keys(self, data: bytes, *, is_reference: bool) -> None:
+        self._key_index += 1
+        start = 1 + data[0] if is_reference and data else 0
+        parity_bytes, data = data[1:start], data[start:]
+        try:
+            entry = self._key_ledger.apply_keys(data) if is_reading_entry(data) else None
+        except ProtocolError:
+            entry = None
+        if is_reference:
+            reference = _Reference(
+                entry or EntryKeys(0, NO_KEYS, NO_KEYS), parity_bytes, has_failed=not entry
+            )
+            reference.collect_counts(self._pending)
+            self._references[self._key_index] = reference
+
+    def _request_counts(
+        self, leader: int, log_index: int, reference: _Reference, now: float
+    ) -> float:
+        if now < reference.request_deadline:
+            return reference.request_deadline
+        last_heard = self._radio.get_last_heard(leader)
+        if last_heard < reference.request_deadline - MAX_SILENCE_S:
+            return math.inf  # Another reply would be lost in the same burst.
+        if now < (free_at := self._radio.get_busy_until(leader)):
+            return free_at  # The counts may arrive meanwhile.
+        if reference.request_count == len(REQUEST_INTERVALS_S):
+            reference.has_failed = True
+            return now
+        keys = reference.requested_keys = reference.requested_keys or reference.list_needed_keys()
+        flags = np.isin(reference.entry.keys, keys).astype(np.int64)
+        request = encode_request(CountRequest(get_index_tag(log_index), flags))
+        self._radio.send(leader, messages.COUNT_REQUEST + request, Priority.CONTROL, now)
+        reply_s = len(keys) / self._radio.bytes_per_s  # It takes about a byte for each count.
+        reference.request_deadline = now + reply_s + REQUEST_INTERVALS_S[reference.request_count]
+        reference.request_count += 1
+        return reference.request_deadline

@@ -1,0 +1,1 @@
+"""A region's log: its entries, its applied state, its storage and its repair."""

@@ -1,0 +1,1 @@
+"""Feeds the log to the engine without blocking consensus."""

@@ -1,0 +1,88 @@
+"""The committed log as the engine reads it: through the entry that the engine has been given."""
+
+from collections.abc import Sequence
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+from gammamesh.engine import offer_pause
+from gammamesh.model.intervals import Interval
+from gammamesh.protocol.codec.packed import TIME_MASK, PackedReadings, join_readings
+from gammamesh.region.log.received_ranges import Ledger
+from gammamesh.region.log.store import RegionStore, Segment, decode_segment
+from gammamesh.region.scoring.scorer import LogSegment
+
+ENTRIES_PER_STEP = 64
+
+
+@dataclass(slots=True)
+class RecentSegment:
+    """The entries after `after_index`. `span_s` holds their oldest and newest second."""
+
+    after_index: int
+    ledger_state: bytes | None
+    entries: list[bytes] = field(default_factory=list)
+    span_s: Interval | None = None
+
+    def may_hold(self, first_s: int, last_s: int) -> bool:
+        return self.span_s is not None and self.span_s[0] <= last_s and first_s <= self.span_s[1]
+
+
+class _Decoded(NamedTuple):
+    readings: PackedReadings
+    time_s: int
+
+
+class LogPrefix:
+    """A `CommittedLog` that ends at `last_index`, although the replica has applied later entries.
+
+    The replica keeps `recent_segments` up to date: the open segment, and those before it whose
+    move to the archive may not be durable yet.
+    """
+
+    def __init__(self, store: RegionStore) -> None:
+        self.last_index = 0
+        self.recent_segments: Sequence[RecentSegment] = ()
+        self._store = store
+
+    def read_segment(self, after_index: int) -> LogSegment:
+        """Return the segment that holds the entry after `after_index`, or the open one."""
+        if recent := [item for item in self.recent_segments if item.after_index <= after_index]:
+            segment, last_index = recent[-1], recent[-1].after_index + len(recent[-1].entries)
+        elif archived := self._store.find_segment((after_index + 1,) * 2):
+            segment, last_index = _unpack_segment(archived), archived.last_index
+        else:
+            raise LookupError(f"the archive lacks log entry {after_index + 1}")
+        last_index = min(last_index, self.last_index)
+        readings, time_s = _decode_entries(segment, last_index)
+        return LogSegment(readings, last_index, time_s, last_index == self.last_index)
+
+    def read_packed_readings(
+        self, first_s: int, last_s: int, last_index: int | None = None
+    ) -> PackedReadings:
+        """Return the readings of those seconds through `last_index`. Some may be repeated."""
+        last_index = self.last_index if last_index is None else last_index
+        segments = [_unpack_segment(item) for item in self._store.read_segments(first_s, last_s)]
+        archived = {(item.after_index, len(item.entries)) for item in segments}
+        segments += [
+            item
+            for item in self.recent_segments
+            if item.may_hold(first_s, last_s)
+            and (item.after_index, len(item.entries)) not in archived
+        ]
+        readings = join_readings([_decode_entries(item, last_index).readings for item in segments])
+        times_s = readings[0] & TIME_MASK
+        return readings.compress((first_s <= times_s) & (times_s <= last_s), axis=1)
+
+
+def _unpack_segment(segment: Segment) -> RecentSegment:
+    ledger_state, entries = decode_segment(segment.data) if segment.data else (None, [])
+    return RecentSegment(segment.first_index - 1, ledger_state, entries)
+
+
+def _decode_entries(segment: RecentSegment, last_index: int) -> _Decoded:
+    ledger, blocks = Ledger.from_state(segment.ledger_state), []
+    for data in segment.entries[: max(last_index - segment.after_index, 0)]:
+        blocks.append(ledger.apply_packed(data))
+        if len(blocks) % ENTRIES_PER_STEP == 0:
+            offer_pause()
+    return _Decoded(join_readings(blocks), ledger.time_s)
