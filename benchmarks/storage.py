@@ -19,7 +19,7 @@ from gammamesh.model.config.storage import StorageConfig
 from gammamesh.model.reading import LogPosition
 from gammamesh.protocol.codec.packed import pack_readings
 from gammamesh.region.log.archive import read_archived_readings
-from gammamesh.region.log.received_ranges import Ledger
+from gammamesh.region.log.received_ranges import ReceivedRangeIndex
 from gammamesh.region.log.store import SEGMENT_ENTRY_COUNT, Checkpoint, Keyframe, RegionWrite
 from gammamesh.storage.database import FILE_NAME, NodeDatabase
 
@@ -30,7 +30,7 @@ CONFIG = StorageConfig()
 
 def generate_writes(entry_count: int, seed: int) -> list[RegionWrite]:
     """Return one write a second of Poisson counts, of which 2% arrive a second late."""
-    generator, ledger, writes, late = np.random.default_rng(seed), Ledger(), [], []
+    generator, ledger, writes, late = np.random.default_rng(seed), ReceivedRangeIndex(), [], []
     means = generator.uniform(22, 38, DETECTOR_COUNT)
     for index in range(1, entry_count + 1):
         readings, late = late, []

@@ -19,7 +19,7 @@ from tests.engine.synthetic import CONFIG, START_S, SyntheticSite
 
 
 def audit_alarm(site, counts, alarm, config=CONFIG, decisions=()):
-    async def read_range(reading_range, dating):
+    async def read_range(reading_range, time_mapping):
         slots, first_s, last_s = reading_range
         seconds = range(first_s, last_s + 1)
         return [(slot, time_s, int(counts[time_s, slot])) for slot in slots for time_s in seconds]
@@ -258,10 +258,10 @@ def test_an_alarm_whose_citations_were_made_under_two_corrections_is_confirmed(e
     ]
     alarm = correct_decision(attach_citations(logged, citations), correction_s)
 
-    async def read_range(reading_range, dating):
+    async def read_range(reading_range, time_mapping):
         slots, first_s, last_s = reading_range
         return [
-            (slot, time_s, int(counts[time_s + dating.correction_s, slot]))
+            (slot, time_s, int(counts[time_s + time_mapping.correction_s, slot]))
             for slot in slots
             for time_s in range(first_s, last_s + 1)
         ]

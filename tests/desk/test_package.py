@@ -51,7 +51,7 @@ def serve_readings(desk, missing_keys=(), silent_regions=(), silent_second=-1):
     """Return the list that collects each requested (slot, second)."""
     requested_keys = []
 
-    def request_readings(region, slots, first_s, last_s, now, callback, dating):
+    def request_readings(region, slots, first_s, last_s, now, callback, time_mapping):
         keys = [(slot, time_s) for slot in slots for time_s in range(first_s, last_s + 1)]
         requested_keys.extend(keys)
         readings = [(*key, compute_count(*key)) for key in keys if key not in missing_keys]

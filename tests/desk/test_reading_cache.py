@@ -13,7 +13,7 @@ from gammamesh.model.reading import NO_READING
 def test_a_reader_gets_what_was_committed_before_its_request(is_concurrent):
     archive, transfers = [(0, 10, 30)], []
 
-    def request_readings(region, slots, first_s, last_s, now, callback, dating):
+    def request_readings(region, slots, first_s, last_s, now, callback, time_mapping):
         transfers.append(list(archive))
         asyncio.get_running_loop().call_later(0.01, callback, transfers[-1])
 

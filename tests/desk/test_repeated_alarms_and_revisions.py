@@ -82,7 +82,7 @@ def test_incident_counts_are_read_from_the_slot_before_a_move(create_desk, is_ci
     batches = (BatchReference(slot, source.first_s, source.last_s),) if is_cited else ()
     desk.publish(build_decision(0, 1, source, batches=batches))
 
-    def request_readings(region, slots, first_s, last_s, now, callback, dating):
+    def request_readings(region, slots, first_s, last_s, now, callback, time_mapping):
         callback([(slot, source.first_s, 31)])
 
     desk.link.request_readings = request_readings
@@ -103,7 +103,7 @@ def test_incident_counts_are_of_the_detectors_of_their_time(
     desk = create_desk(plan=build_revised_plan(retired_slot, is_moved)).start()
     desk.publish(build_decision(0, 1, source, batches=()))
 
-    def request_readings(region, slots, first_s, last_s, now, callback, dating):
+    def request_readings(region, slots, first_s, last_s, now, callback, time_mapping):
         callback([(slot, source.first_s, 31) for slot in slots if slot != empty_slot])
 
     desk.link.request_readings = request_readings

@@ -22,7 +22,12 @@ from gammamesh.model.decision import BatchReference, Citation, Decision, Reason,
 from gammamesh.model.record import build_decision_record
 from gammamesh.protocol.codec.decision_codec import decode_decision, encode_decision
 from gammamesh.protocol.codec.packed import TIME_MASK
-from gammamesh.region.clock.timeline import CURRENT_DATING, Correction, Timeline, correct_decision
+from gammamesh.region.clock.timeline import (
+    CURRENT_TIME_MAPPING,
+    Correction,
+    Timeline,
+    correct_decision,
+)
 from gammamesh.runtime.archive_reader import ArchiveReader
 from gammamesh.runtime.export import write_export
 from tests.region.test_region_time import (
@@ -70,9 +75,9 @@ def list_logged_counts(cluster):
     return sorted((slot, item.value) for (slot, _), item in readings.items() if item.value >= 0)
 
 
-def fetch_readings(cluster, slots, first_s, last_s, dating=CURRENT_DATING):
+def fetch_readings(cluster, slots, first_s, last_s, time_mapping=CURRENT_TIME_MAPPING):
     desk, results = cluster.desks[0], []
-    desk.link.request_readings(0, slots, first_s, last_s, desk.now, results.append, dating)
+    desk.link.request_readings(0, slots, first_s, last_s, desk.now, results.append, time_mapping)
     desk.host.wake(desk.link, desk.now)
     desk.wake()
     assert cluster.run_until(lambda: results, 120)
@@ -119,8 +124,8 @@ def test_a_period_has_the_alarm_that_was_published_under_the_wrong_time(cluster,
 
 
 def audit_alarm(cluster, alarm):
-    async def read_range(reading_range, dating):
-        return fetch_readings(cluster, *reading_range, dating)
+    async def read_range(reading_range, time_mapping):
+        return fetch_readings(cluster, *reading_range, time_mapping)
 
     async def read_decision(sequence):
         return cluster.desks[0].read_decision(0, sequence)

@@ -7,7 +7,7 @@ from gammamesh.protocol.codec.halo_messages import HALO_HEADER, HaloRequest, Pin
 from gammamesh.protocol.codec.packed import pack_readings, unpack_readings
 from gammamesh.region.halo import publisher as halo_publisher
 from gammamesh.region.ingest.recent_codec import decode_recent
-from gammamesh.region.log.received_ranges import Ledger
+from gammamesh.region.log.received_ranges import ReceivedRangeIndex
 from tests.region.test_region_time import TWO_REGIONS, start_cluster
 
 ENTRY_READING_COUNT = 64
@@ -23,7 +23,10 @@ def test_a_long_history_arrives_whole_in_bounded_messages():
         send=lambda _, data, *__, **___: payloads.append(data),
     )
     scorer = SimpleNamespace(build_context=lambda: None)
-    state, store = SimpleNamespace(last_decision=None, ledger=Ledger()), node.database.get_store(0)
+    state, store = (
+        SimpleNamespace(last_decision=None, ledger=ReceivedRangeIndex()),
+        node.database.get_store(0),
+    )
     publisher = halo_publisher.HaloPublisher(node.plan, radio, scorer, store, state, 0.0)
     slot, entry_count = node.plan.halo_exports[1][0], halo_publisher.HISTORY_ENTRY_COUNT
     times_s = list(range(entry_count * ENTRY_READING_COUNT))

@@ -5,7 +5,7 @@ from hypothesis import strategies as st
 
 from gammamesh.model.reading import NO_READING
 from gammamesh.protocol.codec.packed import pack_readings
-from gammamesh.region.log.received_ranges import Ledger
+from gammamesh.region.log.received_ranges import ReceivedRangeIndex
 
 slots = st.integers(0, 5)
 steps = st.tuples(
@@ -24,7 +24,7 @@ def is_awaited(ledger, slot, time_s):
 
 @given(st.lists(steps, max_size=12))
 def test_ledger_matches_a_set_of_readings(step_list):
-    leader, follower = Ledger(), Ledger()
+    leader, follower = ReceivedRangeIndex(), ReceivedRangeIndex()
     held, floors, time_s = {}, {}, 30
     for time_step, offers, floor_ages in step_list:
         time_s += time_step
@@ -36,8 +36,10 @@ def test_ledger_matches_a_set_of_readings(step_list):
         new_floors = [(slot, time_s - age_s) for slot, age_s in floor_ages.items()]
         entry = leader.append_packed(time_s, pack_readings(readings), new_floors)
         state = follower.export_state()
-        assert Ledger.from_state(follower.export_compact_state()).export_state() == state
-        follower = Ledger.from_state(state)
+        assert (
+            ReceivedRangeIndex.from_state(follower.export_compact_state()).export_state() == state
+        )
+        follower = ReceivedRangeIndex.from_state(state)
         assert follower.apply(entry) == readings
         held |= {(slot, second): count for slot, second, count in readings}
         for slot, floor_s in new_floors:
@@ -55,7 +57,7 @@ def test_ledger_matches_a_set_of_readings(step_list):
 def test_entry_size_is_near_the_entropy(rate_cps, silent_count, max_bits):
     generator = np.random.default_rng(2)
     rates = rate_cps * generator.uniform(0.8, 1.2, 100)
-    ledger, sizes = Ledger(), []
+    ledger, sizes = ReceivedRangeIndex(), []
     for time_s in range(300):
         counts = generator.poisson(rates)[: 100 if time_s < 50 else 100 - silent_count]
         readings = [(slot, time_s, int(count)) for slot, count in enumerate(counts)]

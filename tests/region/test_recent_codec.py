@@ -13,7 +13,7 @@ from gammamesh.protocol.codec import count_requests, parity
 from gammamesh.protocol.codec.count_requests import CountReply, CountRequest
 from gammamesh.protocol.codec.packed import pack_floors, pack_readings, unpack_readings
 from gammamesh.region.ingest.recent_codec import RecentBlock, decode_recent, encode_recent
-from gammamesh.region.log.received_ranges import Ledger
+from gammamesh.region.log.received_ranges import ReceivedRangeIndex
 from gammamesh.region.warmup import compile_log_kernels
 
 TIME_S = 1_800_000_000
@@ -42,7 +42,7 @@ def test_a_whole_second_takes_under_10_bytes_besides_its_counts():
 
 @given(st.lists(readings, min_size=1, max_size=4))
 def test_the_start_of_each_entry_yields_its_keys(entries):
-    ledger, key_ledger = Ledger(), Ledger()
+    ledger, key_ledger = ReceivedRangeIndex(), ReceivedRangeIndex()
     long_run = [(301, time_s, 30) for time_s in range(TIME_S - 1500, TIME_S - 20)]
     for index, items in enumerate([*entries, long_run]):
         packed = ledger.select_awaited(pack_readings(items))
@@ -52,7 +52,7 @@ def test_the_start_of_each_entry_yields_its_keys(entries):
 
 
 def test_a_copy_of_a_ledger_is_independent():
-    ledger = Ledger()
+    ledger = ReceivedRangeIndex()
     ledger.append_packed(TIME_S, pack_readings([(0, TIME_S, 30), (1, TIME_S - 2, 30)]), [])
     state = ledger.export_state()
     ledger.copy().append_packed(TIME_S + 9, pack_readings([(1, TIME_S + 9, 99)]), [(0, TIME_S)])
@@ -84,6 +84,6 @@ def test_parity_recovers_as_many_small_counts_as_it_has_bytes(values, data):
 @given(st.binary(max_size=60))
 def test_arbitrary_bytes_raise_only_protocol_errors(data):
     decoders = decode_recent, count_requests.decode_request, count_requests.decode_reply
-    for decode in (*decoders, Ledger().apply_keys):
+    for decode in (*decoders, ReceivedRangeIndex().apply_keys):
         with contextlib.suppress(ProtocolError):
             decode(data)

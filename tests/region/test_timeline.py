@@ -3,7 +3,7 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from gammamesh.protocol.codec.packed import pack_readings, unpack_readings
-from gammamesh.region.clock.timeline import Dating, Timeline, correct_decision
+from gammamesh.region.clock.timeline import Timeline, TimeMapping, correct_decision
 from tests.protocol.codec.test_decision_codec import DECISIONS
 
 START_S = 1_000_000
@@ -32,7 +32,9 @@ class Log:
         def read_log(first_log_s, last_log_s):
             return pack_readings([r for r in self.readings if first_log_s <= r[1] <= last_log_s])
 
-        readings = self.timeline.read_site_readings(read_log, first_s, last_s, Dating(pass_index))
+        readings = self.timeline.read_site_readings(
+            read_log, first_s, last_s, TimeMapping(pass_index)
+        )
         return sorted(unpack_readings(readings))
 
 

@@ -7,7 +7,7 @@ from gammamesh.model.decision import BatchReference, Decision, Reason, Verdict
 from gammamesh.model.reading import LogPosition
 from gammamesh.protocol.codec.decision_codec import encode_decision
 from gammamesh.protocol.codec.packed import pack_readings
-from gammamesh.region.log.received_ranges import Ledger
+from gammamesh.region.log.received_ranges import ReceivedRangeIndex
 from gammamesh.region.log.store import Checkpoint, Keyframe, RegionWrite
 
 
@@ -33,7 +33,7 @@ class History:
         self.region = region
         self.slot_count = slot_count
         self.segment_entry_count = segment_entry_count
-        self.ledger = Ledger()
+        self.ledger = ReceivedRangeIndex()
         self.log_index = 0
         self.readings = []
         self.decisions = []

@@ -13,9 +13,9 @@ from gammamesh.audit.verification import verify_readings
 from gammamesh.model.citations import attach_citations
 from gammamesh.model.decision import Citation, Decision
 from gammamesh.model.reading import Reading
-from gammamesh.region.clock.timeline import Dating, correct_decision
+from gammamesh.region.clock.timeline import TimeMapping, correct_decision
 
-RangeReader = Callable[[ReadingRange, Dating], Awaitable[list[Reading]]]
+RangeReader = Callable[[ReadingRange, TimeMapping], Awaitable[list[Reading]]]
 DecisionReader = Callable[[int], Awaitable[Decision]]
 
 
@@ -41,13 +41,13 @@ async def collect_readings(
     for is_original in (False, True):
         readings: list[Reading] = []
         for part in parts:
-            dating = Dating(correction_s=part.time_correction_s, is_original=is_original)
+            time_mapping = TimeMapping(correction_s=part.time_correction_s, is_original=is_original)
             shift_s = part.time_correction_s - evidence.decision.time_correction_s
             known = set(readings)
             for item in list_evidence_ranges(
                 part, lead_s, evidence.unlisted_sources, evidence.onset_delays_s
             ):
-                found = await read_range(item, dating)
+                found = await read_range(item, time_mapping)
                 shifted = ((slot, time_s + shift_s, count) for slot, time_s, count in found)
                 readings += [reading for reading in shifted if reading not in known]
         attempts.append(replace(evidence, readings=readings))

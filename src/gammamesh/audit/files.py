@@ -14,7 +14,7 @@ from gammamesh.model.errors import InputError
 from gammamesh.model.plan import ProcessPlan
 from gammamesh.model.reading import Reading
 from gammamesh.protocol.codec.packed import unpack_readings
-from gammamesh.region.clock.timeline import Dating
+from gammamesh.region.clock.timeline import TimeMapping
 from gammamesh.region.log.archive import map_owner_slots, read_stored_readings
 from gammamesh.storage.node_directories import NodeDirectories
 
@@ -47,8 +47,10 @@ class NodeFiles:
             )
         evidence = Evidence(decision, self._desk.layouts[region], self._plan.config.detection, [])
 
-        async def read_range(reading_range: ReadingRange, dating: Dating) -> list[Reading]:
-            return self.read_range(region, reading_range, dating)
+        async def read_range(
+            reading_range: ReadingRange, time_mapping: TimeMapping
+        ) -> list[Reading]:
+            return self.read_range(region, reading_range, time_mapping)
 
         async def read_decision(earlier_sequence: int) -> Decision:
             return self._read_decision(region, earlier_sequence)
@@ -79,23 +81,29 @@ class NodeFiles:
             max(copies, key=copies.count), partial(self._read_decision, region)
         )
 
-    def read_range(self, region: int, reading_range: ReadingRange, dating: Dating) -> list[Reading]:
+    def read_range(
+        self, region: int, reading_range: ReadingRange, time_mapping: TimeMapping
+    ) -> list[Reading]:
         """Return the readings, the earlier passes of a second first."""
         passes: list[list[Reading]] = []
         while readings := self._read_pass(
-            region, reading_range, dating._replace(pass_index=len(passes))
+            region, reading_range, time_mapping._replace(pass_index=len(passes))
         ):
             passes.append(readings)
         return [reading for readings in reversed(passes) for reading in readings]
 
-    def _read_pass(self, region: int, reading_range: ReadingRange, dating: Dating) -> list[Reading]:
+    def _read_pass(
+        self, region: int, reading_range: ReadingRange, time_mapping: TimeMapping
+    ) -> list[Reading]:
         """Return each reading as most nodes hold it."""
         slots, first_s, last_s = reading_range
         copies: defaultdict[tuple[int, int], list[int]] = defaultdict(list)
         for owner, owner_slots in map_owner_slots(self._desk.layouts, region, slots).items():
-            owner_dating = dating if owner == region else dating.get_halo_dating()
+            owner_time_mapping = (
+                time_mapping if owner == region else time_mapping.get_halo_time_mapping()
+            )
             for store in self._nodes.open_stores(owner):
-                readings = read_stored_readings(store, first_s, last_s, owner_dating)
+                readings = read_stored_readings(store, first_s, last_s, owner_time_mapping)
                 for slot, time_s, count in unpack_readings(readings):
                     if slot in owner_slots:
                         copies[owner_slots[slot], time_s].append(count)

@@ -18,7 +18,7 @@ _EXPORTS = {
     "background.learning": ("CALIBRATION_S", "redate_state"),
     "background.readings": ("LATE_S", "PAGE_S"),
     "background.succession": ("MAX_CORRECTION_M",),
-    "counters.blocks": ("Block", "judge_blocks"),
+    "counters.blocks": ("Block", "classify_readings"),
     "counters.calibration": ("clean_calibration",),
     "counters.codes": ("CATCH_UP", "COPIED", "USED", "Codes"),
     "counters.copies": ("find_cycles",),
@@ -49,7 +49,7 @@ if TYPE_CHECKING:
     from gammamesh.engine.background.learning import CALIBRATION_S, redate_state
     from gammamesh.engine.background.readings import LATE_S, PAGE_S
     from gammamesh.engine.background.succession import MAX_CORRECTION_M
-    from gammamesh.engine.counters.blocks import Block, judge_blocks
+    from gammamesh.engine.counters.blocks import Block, classify_readings
     from gammamesh.engine.counters.calibration import clean_calibration
     from gammamesh.engine.counters.codes import CATCH_UP, COPIED, USED, Codes
     from gammamesh.engine.counters.copies import find_cycles

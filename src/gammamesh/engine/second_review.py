@@ -14,7 +14,7 @@ from gammamesh.engine.background.readings import PAGE_S
 from gammamesh.engine.background.sizes import infer_sizes
 from gammamesh.engine.background.succession import reset_superseded_slots
 from gammamesh.engine.detection.alarm_test import AlarmTest
-from gammamesh.engine.detection.change_detector import Reviewer
+from gammamesh.engine.detection.change_detector import ChangeDetector
 from gammamesh.engine.detection.classifier import Classifier
 from gammamesh.engine.detection.competing_hypotheses import RivalChanges
 from gammamesh.engine.detection.fit import get_typical_strength
@@ -86,7 +86,7 @@ class SecondReview:
         long_term = LongTermBaseline(geometry, own, history)
         rivals = RivalChanges(geometry, own, history, quarantines, alarm_test, long_term)
         self._provisional = ProvisionalChanges(geometry, history, quarantines)
-        self.reviewer = Reviewer(
+        self.reviewer = ChangeDetector(
             geometry,
             thresholds,
             own,

@@ -12,7 +12,7 @@ from gammamesh.region.ingest.recent_codec import (
     decode_recent,
     encode_recent,
 )
-from gammamesh.region.log.received_ranges import Ledger
+from gammamesh.region.log.received_ranges import ReceivedRangeIndex
 
 
 def compile_kernels() -> None:
@@ -31,6 +31,6 @@ def compile_log_kernels() -> None:
     decode_recent(encode_recent(RecentBlock(0, readings)))
     count_requests.decode_request(count_requests.encode_request(CountRequest(0, readings[0])))
     count_requests.decode_reply(count_requests.encode_reply(CountReply(0, 0, readings[1])))
-    ledger = Ledger()
-    ledger.apply_packed(Ledger().append_packed(0, ledger.select_awaited(readings), []))
+    ledger = ReceivedRangeIndex()
+    ledger.apply_packed(ReceivedRangeIndex().append_packed(0, ledger.select_awaited(readings), []))
     extend_span(map_slots(readings, np.arange(1), 0), 0, 0)

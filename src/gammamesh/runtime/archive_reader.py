@@ -13,7 +13,7 @@ from gammamesh.model.intervals import Interval
 from gammamesh.model.reading import NO_READING
 from gammamesh.model.site import DetectorSpec, RegionLayout
 from gammamesh.protocol.codec.packed import MAX_SLOT, TIME_BITS, TIME_MASK, map_slots
-from gammamesh.region.clock.timeline import Dating
+from gammamesh.region.clock.timeline import TimeMapping
 from gammamesh.region.log.archive import (
     has_expired_since,
     list_stored_spans,
@@ -72,7 +72,7 @@ class ArchiveReader:
     def read_blocks(self, period_s: Interval, pass_index: int) -> Iterator[Block]:
         """Yield the seconds of `period_s` that have a reading, in order.
 
-        `pass_index` selects among the counts of a second that passed twice, as in `Dating`.
+        `pass_index` selects among the counts of a second that passed twice, as in `TimeMapping`.
         """
         block_s = min(BLOCK_CELL_COUNT // len(self.specs), MAX_BLOCK_S)
         block_numbers = {
@@ -88,7 +88,7 @@ class ArchiveReader:
         for number in sorted(block_numbers):
             first_s = max(number * block_s, period_s[0])
             last_s = min((number + 1) * block_s - 1, period_s[1])
-            counts = self._read_counts(first_s, last_s, Dating(pass_index))
+            counts = self._read_counts(first_s, last_s, TimeMapping(pass_index))
             rows = np.flatnonzero(counts.max(axis=1) >= 0)
             if len(rows):
                 yield first_s + rows, counts[rows]
@@ -116,11 +116,13 @@ class ArchiveReader:
             if stores and all(store.get_gaps().log_indexes for store in stores)
         ]
 
-    def _read_counts(self, first_s: int, last_s: int, dating: Dating) -> NDArray[np.int32]:
+    def _read_counts(
+        self, first_s: int, last_s: int, time_mapping: TimeMapping
+    ) -> NDArray[np.int32]:
         counts = np.full((last_s + 1 - first_s, len(self.specs)), NO_READING, np.int32)
         for region, stores in self.stores.items():
             for store in stores:
-                readings = read_stored_readings(store, first_s, last_s, dating)
+                readings = read_stored_readings(store, first_s, last_s, time_mapping)
                 if (readings[0] >> TIME_BITS >= self._slot_counts[region]).any():
                     raise InputError(
                         f"--plan lacks detectors that region {region} has archived in that "

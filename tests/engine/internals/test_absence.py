@@ -2,7 +2,7 @@
 
 import pytest
 
-from gammamesh.engine.detection.change_detector import Reviewer
+from gammamesh.engine.detection.change_detector import ChangeDetector
 from gammamesh.engine.tracking import absence
 from gammamesh.engine.tracking.track_reviewer import TrackReviewer
 from tests.engine.builders.absence import ONSET_S, POINT, REMOVAL_S
@@ -11,7 +11,7 @@ from tests.engine.synthetic import SyntheticSite
 
 def test_the_odds_peak_at_the_time_of_a_removal(monkeypatch):
     monkeypatch.setattr(TrackReviewer, "accept_change", lambda *_: False)
-    monkeypatch.setattr(Reviewer, "_accept_drop", lambda *_: False)
+    monkeypatch.setattr(ChangeDetector, "_accept_drop", lambda *_: False)
     site = SyntheticSite(600)
     site.add_source(POINT, 5, ONSET_S, REMOVAL_S)
     monitor, _ = site.replay()

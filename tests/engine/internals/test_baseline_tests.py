@@ -5,7 +5,7 @@ import pytest
 
 from gammamesh.engine.background.baselines import MAX_WETNESS, compare_baseline, find_baseline
 from gammamesh.engine.background.changes import Change, ChangeKind
-from gammamesh.engine.detection.change_detector import Reviewer
+from gammamesh.engine.detection.change_detector import ChangeDetector
 from gammamesh.engine.state.structures import OpenCell
 from gammamesh.model.decision import Cause, Verdict
 from tests.engine.synthetic import START_S, SyntheticSite
@@ -66,7 +66,7 @@ def test_an_obstruction_that_only_the_rain_showed_ends():
 def test_a_cell_closes_while_it_is_still_wet_unless_it_holds_a_source(
     strength_cps, is_open, monkeypatch
 ):
-    monkeypatch.setattr(Reviewer, "_accept_rise", lambda *_: False)
+    monkeypatch.setattr(ChangeDetector, "_accept_rise", lambda *_: False)
     site = SyntheticSite(4800)
     site.add_shower(SHOWER_S)
     site.add_source(POINT, strength_cps, SHOWER_S + 100)

@@ -3,7 +3,7 @@
 import math
 
 from gammamesh.engine.background.changes import Change, ChangeKind
-from gammamesh.engine.detection.change_detector import Reviewer
+from gammamesh.engine.detection.change_detector import ChangeDetector
 from gammamesh.model.decision import Cause, Reason, Verdict
 from gammamesh.model.status import DetectorFault
 from tests.engine.builders.suspicions import (
@@ -17,7 +17,7 @@ from tests.engine.synthetic import START_S, SyntheticSite
 
 def test_repeated_suspicions_are_logged_as_one(monkeypatch):
     """Every 40 s, a review reports a suspect that the counts exclude at once."""
-    review = Reviewer.review
+    review = ChangeDetector.review
 
     def review_with_suspect(reviewer, fit, **options):
         fit = review(reviewer, fit, **options)
@@ -26,7 +26,7 @@ def test_repeated_suspicions_are_logged_as_one(monkeypatch):
             reviewer.suspect = POINT, Cause.POSSIBLE_SOURCE
         return fit
 
-    monkeypatch.setattr(Reviewer, "review", review_with_suspect)
+    monkeypatch.setattr(ChangeDetector, "review", review_with_suspect)
     _, decisions = SyntheticSite(3400).replay()
     assert list_reasons(decisions) == [Reason.SUSPECT, Reason.SOURCE_EXCLUDED]
 

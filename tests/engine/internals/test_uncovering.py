@@ -6,7 +6,11 @@ import pytest
 from gammamesh.engine.background import smoother
 from gammamesh.engine.background.changes import Change, ChangeKind
 from gammamesh.engine.detection.hypotheses import IMPOSSIBLE
-from gammamesh.engine.detection.obstruction_removal import Levels, Uncovering, find_open_levels
+from gammamesh.engine.detection.obstruction_removal import (
+    Levels,
+    ObstructionRemovalTest,
+    find_open_levels,
+)
 from tests.engine.builders.uncovering import GEOMETRY, OPEN_CPS, SLOT, compute_shadow
 
 SLOTS = GEOMETRY.nearest_slots[SLOT, :32]
@@ -14,7 +18,7 @@ SLOTS = GEOMETRY.nearest_slots[SLOT, :32]
 
 def compute_nats(steps, dry_cps, open_cps, duration_s=90, is_seen=False):
     """Return both Bayes factors of noise-free `steps`, less the highest that any model can have."""
-    uncovering, information = Uncovering(GEOMETRY), np.eye(len(SLOTS)) * duration_s / 30
+    uncovering, information = ObstructionRemovalTest(GEOMETRY), np.eye(len(SLOTS)) * duration_s / 30
     scores, levels = information @ steps[SLOTS], Levels(dry_cps, 0 * dry_cps, open_cps)
     shadows = uncovering.build_shadows(SLOT, SLOTS)
     nats = uncovering.integrate_departures(

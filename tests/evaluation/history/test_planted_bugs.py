@@ -9,7 +9,7 @@ from gammamesh.desk.link.status import StatusTracker
 from gammamesh.engine import RegionMonitor
 from gammamesh.evaluation.history.checker import check_history
 from gammamesh.protocol.link.host import TICKS_PER_S
-from gammamesh.region.log.received_ranges import Ledger
+from gammamesh.region.log.received_ranges import ReceivedRangeIndex
 from gammamesh.region.replica import Replica
 from gammamesh.region.reports.reporter import DeskReporter
 from tests.evaluation.history.simulated import SimulatedRun
@@ -86,7 +86,7 @@ def cut_leader(run):
 
 
 def accept_resent_readings(monkeypatch):
-    monkeypatch.setattr(Ledger, "select_awaited", lambda ledger, readings, *_: readings)
+    monkeypatch.setattr(ReceivedRangeIndex, "select_awaited", lambda ledger, readings, *_: readings)
 
 
 def form_stale_majority(run):

@@ -11,7 +11,7 @@ from gammamesh.desk.api.regions import RETRY_HEADERS, check_sequence
 from gammamesh.desk.api.support import build_json_response, describe_route
 from gammamesh.model.decision import Decision
 from gammamesh.model.reading import NO_READING, Reading
-from gammamesh.region.clock.timeline import Dating
+from gammamesh.region.clock.timeline import TimeMapping
 from gammamesh.region.log.store import CONTEXT_S
 
 router = APIRouter(prefix="/api", tags=["regions"])
@@ -31,9 +31,9 @@ async def fetch_evidence(
     lost = desk.mirror.list_lost_decisions(region, sequence, sequence)
     evidence.lost_decisions = [item.decision for item in lost]
 
-    async def fetch_range(reading_range: ReadingRange, dating: Dating) -> list[Reading]:
+    async def fetch_range(reading_range: ReadingRange, time_mapping: TimeMapping) -> list[Reading]:
         series = await desk.readings.fetch_readings(
-            region, *reading_range, keep_result=False, dating=dating
+            region, *reading_range, keep_result=False, time_mapping=time_mapping
         )
         if series is None:
             raise HTTPException(

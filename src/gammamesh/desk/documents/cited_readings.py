@@ -14,7 +14,7 @@ from gammamesh.model.decision import Decision
 from gammamesh.model.intervals import Interval, count_members, merge_intervals, subtract_intervals
 from gammamesh.model.reading import NO_READING, Reading
 from gammamesh.model.site import DetectorSpec
-from gammamesh.region.clock.timeline import CURRENT_DATING, Dating
+from gammamesh.region.clock.timeline import CURRENT_TIME_MAPPING, TimeMapping
 
 BACKGROUND_S = 60
 BACKGROUND_MARGIN_S = 10
@@ -61,18 +61,20 @@ class _RegionReader:
     def __init__(self, desk: Desk, region: int) -> None:
         self._desk = desk
         self.region = region
-        self._fetched: defaultdict[Dating, defaultdict[int, list[Interval]]] = defaultdict(
+        self._fetched: defaultdict[TimeMapping, defaultdict[int, list[Interval]]] = defaultdict(
             lambda: defaultdict(list)
         )
-        self._counts: dict[tuple[Dating, int, int], int] = {}
+        self._counts: dict[tuple[TimeMapping, int, int], int] = {}
 
-    async def fetch_intervals(self, intervals: SlotIntervals, dating: Dating) -> None:
+    async def fetch_intervals(self, intervals: SlotIntervals, time_mapping: TimeMapping) -> None:
         slots_by_interval: defaultdict[Interval, list[int]] = defaultdict(list)
         for slot, items in intervals.items():
-            for item in subtract_intervals(merge_intervals(items), self._fetched[dating][slot]):
+            for item in subtract_intervals(
+                merge_intervals(items), self._fetched[time_mapping][slot]
+            ):
                 slots_by_interval[item].append(slot)
         requests = (
-            self._desk.readings.fetch_readings(self.region, slots, *interval, True, dating)
+            self._desk.readings.fetch_readings(self.region, slots, *interval, True, time_mapping)
             for interval, slots in slots_by_interval.items()
         )
         answers = await asyncio.gather(*requests)
@@ -80,19 +82,21 @@ class _RegionReader:
             if series is None:
                 raise _UnansweredError
             for slot, detector in zip(slots, series, strict=True):
-                self._fetched[dating][slot].append(interval)
+                self._fetched[time_mapping][slot].append(interval)
                 for time_s, count in enumerate(detector.counts, detector.first_s):
                     if count != NO_READING:
-                        self._counts[dating, slot, time_s] = count
+                        self._counts[time_mapping, slot, time_s] = count
 
-    async def read_range(self, reading_range: ReadingRange, dating: Dating) -> list[Reading]:
+    async def read_range(
+        self, reading_range: ReadingRange, time_mapping: TimeMapping
+    ) -> list[Reading]:
         slots, first_s, last_s = reading_range
-        await self.fetch_intervals({slot: [(first_s, last_s)] for slot in slots}, dating)
+        await self.fetch_intervals({slot: [(first_s, last_s)] for slot in slots}, time_mapping)
         return [
             (slot, time_s, count)
             for slot in slots
             for time_s in range(first_s, last_s + 1)
-            if (count := self._counts.get((dating, slot, time_s))) is not None
+            if (count := self._counts.get((time_mapping, slot, time_s))) is not None
         ]
 
 
@@ -169,7 +173,7 @@ async def _fetch_backgrounds(
 ) -> None:
     slots = sorted({batch.slot for item in decisions for batch in item.batches})
     reading_range = ReadingRange(slots, *result.background_s)
-    for slot, time_s, count in await reader.read_range(reading_range, CURRENT_DATING):
+    for slot, time_s, count in await reader.read_range(reading_range, CURRENT_TIME_MAPPING):
         detector = result.add_detector(desk.plan.layouts[reader.region].detectors[slot])
         result.backgrounds.setdefault(detector, {})[time_s] = count
 
@@ -184,7 +188,7 @@ async def _prefetch_readings(reader: _RegionReader, decisions: Sequence[Decision
             for slot in slots:
                 intervals[decision.time_correction_s][slot].append((first_s, last_s))
     for correction_s, items in intervals.items():
-        await reader.fetch_intervals(items, Dating(correction_s=correction_s))
+        await reader.fetch_intervals(items, TimeMapping(correction_s=correction_s))
 
 
 def _add_cited_counts(evidence: Evidence, result: CitedReadings) -> None:

@@ -16,7 +16,7 @@ from gammamesh.protocol.codec.desk_messages import (
     ReadingRequest,
 )
 from gammamesh.protocol.codec.reading_codec import decode_readings
-from gammamesh.region.clock.timeline import Dating
+from gammamesh.region.clock.timeline import TimeMapping
 
 MAX_QUEUED_PAGE_COUNT = 256
 """Per region: about half an hour of radio time."""
@@ -93,7 +93,7 @@ class ReadingFetcher:
         slots: dict[int, int],
         span_s: Interval,
         position: LogPosition | None,
-        dating: Dating,
+        time_mapping: TimeMapping,
     ) -> None:
         """Replace one pending page of `query` with the pages of this region."""
         first_s, last_s = span_s
@@ -111,8 +111,8 @@ class ReadingFetcher:
                 start_s,
                 second_count,
                 tuple(slots),
-                dating.correction_s,
-                dating.is_original,
+                time_mapping.correction_s,
+                time_mapping.is_original,
             )
             self._pages.append(Page(query, slots, request))
         query.complete_page()

@@ -7,7 +7,7 @@ from gammamesh.audit.evidence import ReadingRange
 from gammamesh.audit.files import NodeFiles
 from gammamesh.desk.link.readings import ReadingCallback
 from gammamesh.desk.link.station import DeskLink
-from gammamesh.region.clock.timeline import CURRENT_DATING, Dating
+from gammamesh.region.clock.timeline import CURRENT_TIME_MAPPING, TimeMapping
 
 
 class StoredLink(DeskLink):
@@ -25,8 +25,8 @@ class StoredLink(DeskLink):
         last_s: int,
         now: float,
         callback: ReadingCallback,
-        dating: Dating = CURRENT_DATING,
+        time_mapping: TimeMapping = CURRENT_TIME_MAPPING,
     ) -> None:
         reading_range = ReadingRange(list(slots), first_s, last_s)
-        readings = self._files.read_range(region, reading_range, dating)
+        readings = self._files.read_range(region, reading_range, time_mapping)
         callback(sorted(readings, key=lambda reading: reading[:2]))

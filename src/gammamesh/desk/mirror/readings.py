@@ -8,12 +8,12 @@ from gammamesh.desk.mirror.statuses import resolve_future
 from gammamesh.desk.types.schema import DetectorReadings
 from gammamesh.model.reading import NO_READING, Reading
 from gammamesh.model.site import RegionLayout
-from gammamesh.region.clock.timeline import CURRENT_DATING, Dating
+from gammamesh.region.clock.timeline import CURRENT_TIME_MAPPING, TimeMapping
 from gammamesh.runtime.clock import SiteClock
 
 MAX_SHARED_RESULT_COUNT = 64
 
-Query = tuple[int, tuple[int, ...], int, int, Dating]
+Query = tuple[int, tuple[int, ...], int, int, TimeMapping]
 """(region, slots, first_s, last_s, dating)."""
 
 
@@ -40,10 +40,10 @@ class ReadingCache:
         first_s: int,
         last_s: int,
         keep_result: bool,
-        dating: Dating = CURRENT_DATING,
+        time_mapping: TimeMapping = CURRENT_TIME_MAPPING,
     ) -> list[DetectorReadings] | None:
         """Return None if the region does not answer."""
-        query = (region, tuple(sorted(set(slots))), first_s, last_s, dating)
+        query = (region, tuple(sorted(set(slots))), first_s, last_s, time_mapping)
         readings = await self._fetch_result(query, keep_result)
         if readings is None:
             return None

@@ -25,7 +25,7 @@ class Block(NamedTuple):
     codes: Codes
 
 
-def judge_blocks(
+def classify_readings(
     read_rows: Callable[[int, int], Counts],
     row_count: int,
     positions: Floats,

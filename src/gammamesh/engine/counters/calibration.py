@@ -6,7 +6,7 @@ import numpy as np
 
 from gammamesh.engine.arrays import Counts, Flags, Floats
 from gammamesh.engine.background.readings import sum_rows
-from gammamesh.engine.counters.blocks import judge_blocks
+from gammamesh.engine.counters.blocks import classify_readings
 from gammamesh.engine.counters.codes import COPIED, Codes, mask_faults
 from gammamesh.engine.counters.copies import find_cycles
 from gammamesh.engine.counters.diagnosis import Finding, list_findings, measure_dispersion
@@ -36,7 +36,9 @@ def clean_calibration(geometry: Geometry, counts: Counts) -> CleanCalibration:
     """Return `counts` [seconds, slots] without the readings that must not be learned."""
     values = np.ascontiguousarray(counts, np.int32)
     codes: Codes = np.empty(values.shape, np.uint8)
-    blocks = judge_blocks(lambda first, end: values[first:end], len(values), geometry.positions)
+    blocks = classify_readings(
+        lambda first, end: values[first:end], len(values), geometry.positions
+    )
     for block in blocks:
         codes[block.first_row :][: len(block.codes)] = block.codes
     for slot in range(values.shape[1]):

@@ -77,7 +77,7 @@ RIVAL_CAUSES = {
 }
 
 
-class Reviewer:
+class ChangeDetector:
     """After a review, `suspect` is the strongest unexplained rise in or beside the region.
 
     `examined` is 1 at the slots of unexplained peaks, which `due_s` schedules instead.

@@ -27,7 +27,7 @@ from gammamesh.engine.detection.hypotheses import (
     project_templates,
     sum_logs,
 )
-from gammamesh.engine.detection.obstruction_removal import Levels, Uncovering
+from gammamesh.engine.detection.obstruction_removal import Levels, ObstructionRemovalTest
 from gammamesh.engine.detection.simultaneous import (
     FittedSource,
     SimultaneousSources,
@@ -281,7 +281,7 @@ class Classifier:
         self._changes = state.changes
         self._yards = Yards(geometry, state)
         self.typical_cps = typical_cps
-        self._uncovering = Uncovering(geometry)
+        self._removal_test = ObstructionRemovalTest(geometry)
         self._simultaneous = SimultaneousSources(geometry, typical_cps)
         self._log_cell_share = math.log(geometry.spacing_m**2 / geometry.area_m2)
         self._log_unit = -math.log(max(int(geometry.own.sum()), 1))
@@ -455,7 +455,7 @@ class Classifier:
         sums: dict[Hypothesis | int, list[float]] = defaultdict(list)
         fault_slots: tuple[int, ...] = ()
         cables = []
-        shadows = self._uncovering.build_shadows(slot, slots)
+        shadows = self._removal_test.build_shadows(slot, slots)
         for whole in terms:
             term, outlier_nats = self._discount_outliers(whole, slots, candidate)
             weight = term.log_weight + rest_nats
@@ -773,7 +773,7 @@ class Classifier:
             nats[Hypothesis.UNCOVERING],
             nats[Hypothesis.UNKNOWN_OBSTRUCTION],
             nats[Hypothesis.WIDE_OBSTRUCTION],
-        ) = self._uncovering.integrate_departures(
+        ) = self._removal_test.integrate_departures(
             marginal, steps, levels, shadows, slot, slots, seen, is_yard=margin > 0
         )
         source_nats += self._yards.compare_returns(marginal, slots, candidate.template, *levels[:2])

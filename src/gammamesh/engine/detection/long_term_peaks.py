@@ -14,7 +14,7 @@ from gammamesh.engine.detection.classifier import PATCH_SIZE
 from gammamesh.engine.detection.contrast import Contrast
 from gammamesh.engine.detection.hypotheses import integrate_faults, project_templates, sum_logs
 from gammamesh.engine.detection.long_term_mixtures import Mixture, MixtureFit
-from gammamesh.engine.detection.obstruction_removal import Uncovering
+from gammamesh.engine.detection.obstruction_removal import ObstructionRemovalTest
 from gammamesh.engine.geometry import Geometry
 
 DEPARTURE_RISE, GROUND_RISE = (0.25, 0.13), (0.15, 0.06)
@@ -115,7 +115,7 @@ def _build_shapes(geometry: Geometry, points: Floats, slot: int, slots: Indexes)
     """Return the relative rises [shapes, slots] of departures, of the ground, and of groups."""
     squares = geometry.compute_squared_distances_m2(points)[:, slots] / geometry.spacing_m**2
     return [
-        Uncovering(geometry).build_shadows(slot, slots),
+        ObstructionRemovalTest(geometry).build_shadows(slot, slots),
         np.vstack([np.exp(-0.5 * squares / radius**2) for radius in _GROUND_RADII]),
         np.vstack([1.0 * (squares < radius**2) for radius in _GROUP_RADII]),
     ]

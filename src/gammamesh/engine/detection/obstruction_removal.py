@@ -252,7 +252,7 @@ def _fill_shadows(
     return shadows
 
 
-class Uncovering:
+class ObstructionRemovalTest:
     """Both Bayes factors are those of one departure in the region, as a source's is of one."""
 
     def __init__(self, geometry: Geometry) -> None:

@@ -115,7 +115,7 @@ def run_chaos(directory: Path, options: ChaosOptions, report: Callable[[str], No
             closing(Injector(cluster, recording)) as injector,
         ):
             write_truth(history_directory, manifest, counts[CALIBRATION_S:])
-            _Director(injector, plans, options, report).run_schedule(schedule)
+            FaultScheduler(injector, plans, options, report).run_schedule(schedule)
     report("Reading the disks")
     data_directories = [cluster.directory / plan.name for plan in plans]
     with start_workers(min(count_cores(), MAX_COLLECTOR_COUNT, 1 + len(layouts) // 10)) as pool:
@@ -123,7 +123,7 @@ def run_chaos(directory: Path, options: ChaosOptions, report: Callable[[str], No
     return history_directory
 
 
-class _Director:
+class FaultScheduler:
     """Runs each episode in a thread of its own."""
 
     def __init__(

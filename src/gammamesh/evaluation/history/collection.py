@@ -16,7 +16,7 @@ from gammamesh.evaluation.history.files import write_log, write_stamps
 from gammamesh.evaluation.history.tables import ReplicaLog, Stamps, pack_keys
 from gammamesh.model.plan import DeskPlan, ProcessPlan
 from gammamesh.model.site import RegionLayout
-from gammamesh.region.log.received_ranges import Ledger
+from gammamesh.region.log.received_ranges import ReceivedRangeIndex
 from gammamesh.region.log.store import RegionStore, decode_segment
 from gammamesh.simulator.ground_truth.scenario import Scenario
 from gammamesh.simulator.ground_truth.sources import compute_excess
@@ -82,7 +82,7 @@ def read_replica_log(store: RegionStore, layout: RegionLayout) -> ReplicaLog:
     """Decode the archive and the log behind it. Segments may overlap, so entries count once."""
     entries: dict[int, np.ndarray] = {}
     for first_index, ledger_state, run in _list_entry_runs(store):
-        ledger = Ledger.from_state(ledger_state)
+        ledger = ReceivedRangeIndex.from_state(ledger_state)
         for log_index, data in enumerate(run, first_index):
             readings = np.array(ledger.apply(data), np.int64).reshape(-1, 3)
             entries[log_index] = np.column_stack([readings, np.full(len(readings), log_index)])

@@ -18,9 +18,9 @@ from gammamesh.engine import (
     Counts,
     Finding,
     Floats,
+    classify_readings,
     find_cycles,
     is_beside_source,
-    judge_blocks,
     list_findings,
 )
 from gammamesh.importers.counts.column_store import ColumnStore
@@ -76,7 +76,9 @@ class RowCleaner:
 
         marks: dict[int, list[tuple[Starts, Codes]]] = defaultdict(list)
         row_count = max(self._end_rows) - origin
-        for block in judge_blocks(read_rows, row_count, positions, self._exposure_s, self._quantum):
+        for block in classify_readings(
+            read_rows, row_count, positions, self._exposure_s, self._quantum
+        ):
             self._mark_cycles(block, origin, detectors)
             is_masked = (block.codes != HEALTHY) & (block.codes < USED)
             for slot in np.flatnonzero(is_masked.any(axis=0)).tolist():

@@ -17,7 +17,7 @@ WITNESS_TIMEOUT_S = 8.0
 """After its start, a leader without a time waits this long to hear from a detector and a desk."""
 
 
-class Timekeeper:
+class ClockSynchronizer:
     def __init__(
         self,
         peer_addresses: dict[int, int],

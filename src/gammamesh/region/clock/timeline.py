@@ -39,7 +39,7 @@ class Correction(NamedTuple):
 NO_CORRECTION = Correction(0, 0, 0)
 
 
-class Dating(NamedTuple):
+class TimeMapping(NamedTuple):
     """Selects one reading for each slot and site second.
 
     Where site time passed twice, `pass_index` 0 selects the latest count, 1 the one before it, and
@@ -51,12 +51,12 @@ class Dating(NamedTuple):
     correction_s: int | None = None
     is_original: bool = False
 
-    def get_halo_dating(self) -> "Dating":
+    def get_halo_time_mapping(self) -> "TimeMapping":
         """`correction_s` is one region's, and says nothing of its neighbors' log times."""
         return self._replace(correction_s=None)
 
 
-CURRENT_DATING = Dating()
+CURRENT_TIME_MAPPING = TimeMapping()
 
 
 class Timeline(Struct, frozen=True, array_like=True):
@@ -130,19 +130,19 @@ class Timeline(Struct, frozen=True, array_like=True):
         read_readings: Callable[[int, int], PackedReadings],
         first_s: int,
         last_s: int,
-        dating: Dating = CURRENT_DATING,
+        time_mapping: TimeMapping = CURRENT_TIME_MAPPING,
     ) -> PackedReadings:
         """Return the readings of those site seconds. `read_readings` works in log time."""
-        intervals = list(self._split_interval(first_s, last_s, dating.is_original))
-        if dating.correction_s is not None:
-            intervals = [(first_s, last_s, dating.correction_s)]
-        if dating.pass_index >= len(intervals):
+        intervals = list(self._split_interval(first_s, last_s, time_mapping.is_original))
+        if time_mapping.correction_s is not None:
+            intervals = [(first_s, last_s, time_mapping.correction_s)]
+        if time_mapping.pass_index >= len(intervals):
             return NO_READINGS
         blocks = [
             _shift_readings(read_readings(start_s + shift_s, end_s + shift_s), -shift_s, 0)
             for start_s, end_s, shift_s in intervals
         ]
-        return blocks[0] if len(blocks) == 1 else _select_pass(blocks, dating.pass_index)
+        return blocks[0] if len(blocks) == 1 else _select_pass(blocks, time_mapping.pass_index)
 
     def list_site_intervals(self, first_log_s: int, last_log_s: int) -> list[Interval]:
         """Return the site seconds of those log seconds."""

@@ -33,7 +33,7 @@ from gammamesh.region.log.entries import (
     is_reading_entry,
 )
 from gammamesh.region.log.forks import get_epoch
-from gammamesh.region.log.received_ranges import Ledger
+from gammamesh.region.log.received_ranges import ReceivedRangeIndex
 from gammamesh.region.log.state import AppliedState
 from gammamesh.region.reports.reporter import DeskReporter
 from gammamesh.region.scoring.queue import ScoringQueue
@@ -82,7 +82,7 @@ class Appender:
         budget: ReadingBudget,
         reporter: DeskReporter,
     ) -> None:
-        self.tail: Ledger | None = None
+        self.tail: ReceivedRangeIndex | None = None
         self.first_scored_position = LOG_START
         self.is_paused = False
         """Whether readings stay out of the log, so that a follower can reach its end."""
@@ -119,7 +119,7 @@ class Appender:
         """Whether the engine may make decisions for a leadership that has ended."""
         return not (self._scorer.is_current or self._is_leading())
 
-    def take_over(self, now: float) -> Ledger | None:
+    def take_over(self, now: float) -> ReceivedRangeIndex | None:
         """Bring `tail` and the engine to the end of the log, or return None if that must wait."""
         log = self._raft.log
         is_applying = (
@@ -170,7 +170,7 @@ class Appender:
         self._mark_established()
         return math.inf
 
-    def can_append(self, tail: Ledger, now: float) -> bool:
+    def can_append(self, tail: ReceivedRangeIndex, now: float) -> bool:
         """Return whether the engine lets the log take a reading entry. Call `poll` first."""
         return self._scorer.is_current or (
             tail.scoring_lag is not None
@@ -183,7 +183,7 @@ class Appender:
         if acceptance not in self._acceptances:
             self._acceptances.append(acceptance)
 
-    def append(self, tail: Ledger, time_s: int, now: float) -> None:
+    def append(self, tail: ReceivedRangeIndex, time_s: int, now: float) -> None:
         budget = self._budget
         unapplied_bytes = sum(entry.byte_count for entry in self._unapplied.values())
         unapplied_fraction = unapplied_bytes / budget.link_bytes_per_s
@@ -232,7 +232,7 @@ class Appender:
             has_undelivered_readings=self._detect_backlog(tail, time_s),
         )
 
-    def step_time(self, tail: Ledger, step_s: float, now: float) -> float:
+    def step_time(self, tail: ReceivedRangeIndex, step_s: float, now: float) -> float:
         """Log what a step of site time needs, and return how far log time has to jump."""
         correction, jump_s = tail.timeline.plan_step(step_s, tail.time_s + 1)
         if correction is not None:
@@ -269,7 +269,7 @@ class Appender:
     def _list_unapplied_readings(self) -> list[PackedReadings]:
         return [entry.readings for entry in self._unapplied.values()]
 
-    def _detect_backlog(self, tail: Ledger, time_s: int) -> bool:
+    def _detect_backlog(self, tail: ReceivedRangeIndex, time_s: int) -> bool:
         """Return whether a live detector has to deliver a long hole, or an outage of most of them.
 
         An outage counts before its end, so that no logged `clear` stands when fresh counts return.
@@ -289,14 +289,14 @@ class Appender:
             log_index -= 1
         return log.get_position(log_index)
 
-    def _append_log_gap(self, tail: Ledger, time_s: int, now: float) -> None:
+    def _append_log_gap(self, tail: ReceivedRangeIndex, time_s: int, now: float) -> None:
         """Log the gap, first under each sequence that a desk knows and the log has lost."""
         sequence = min(self._reporter.desk_sequence + 1, self._sequence + MAX_REPEAT_COUNT)
         first_s, epoch = min(tail.time_s + 1, time_s), get_epoch(self._raft.term)
         self._scorer.declare_log_gap(first_s, time_s, sequence, epoch)
         self._propose_decisions(tail, now)
 
-    def _append_acceptance(self, tail: Ledger, now: float) -> None:
+    def _append_acceptance(self, tail: ReceivedRangeIndex, now: float) -> None:
         """Append one at a time, so that the applied state shows every earlier one."""
         while (
             self._acceptances
@@ -335,11 +335,11 @@ class Appender:
         busy_bytes = max(radio.get_busy_until(peer) - now, 0) * radio.bytes_per_s
         return radio.get_transmitter_backlog_bytes(peer, Priority.CONTROL) + busy_bytes
 
-    def _propose_lag(self, lag: ScoringLag | None, tail: Ledger, now: float) -> None:
+    def _propose_lag(self, lag: ScoringLag | None, tail: ReceivedRangeIndex, now: float) -> None:
         data = encode_lag_entry(lag)
         self._propose(data, now, tail.apply_packed(data))
 
-    def _propose_decisions(self, tail: Ledger, now: float) -> None:
+    def _propose_decisions(self, tail: ReceivedRangeIndex, now: float) -> None:
         for decision in self._scorer.take_decisions():
             self._propose_decision(decision, tail, now)
             if decision.acceptance is not None:
@@ -347,7 +347,7 @@ class Appender:
             if decision.reason is Reason.LOG_GAP:
                 self._has_log_gap = decision.sequence <= self._reporter.desk_sequence
 
-    def _propose_decision(self, decision: Decision, tail: Ledger, now: float) -> None:
+    def _propose_decision(self, decision: Decision, tail: ReceivedRangeIndex, now: float) -> None:
         decision = msgspec.structs.replace(
             decision,
             log_index=self._raft.last_position.log_index,

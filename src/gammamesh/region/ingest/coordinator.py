@@ -99,7 +99,7 @@ class Ingest:
         if leader_rank is None or raft.is_leader or self._is_streaming():
             return
         if raft.is_caught_up and not raft.receiver.is_waiting:
-            tail = self._log_tail.get_ledger(raft.log, raft.last_position.log_index)
+            tail = self._log_tail.get_received_ranges(raft.log, raft.last_position.log_index)
             if tail is not None and tail.time_s != self._forwarded_s:
                 self._forwarded_s = tail.time_s
                 self._forwarder.forward_unlogged(

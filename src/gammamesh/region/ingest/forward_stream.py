@@ -1,8 +1,8 @@
 """The stream in which a follower passes each second's readings to the leader.
 
-Each end keeps a `Ledger` of the stream, so a message is coded like a log entry: against each
-detector's own mean. That needs every earlier message, which a radio session delivers in order. The
-sender starts a new stream with each session; sequence numbers guard against any other gap.
+Each end keeps a `ReceivedRangeIndex` of the stream, so a message is coded like a log entry: against
+each detector's own mean. That needs every earlier message, which a radio session delivers in order.
+The sender starts a new stream with each session; sequence numbers guard against any other gap.
 """
 
 from typing import NamedTuple
@@ -11,7 +11,7 @@ from gammamesh.model.errors import ProtocolError
 from gammamesh.model.reading import Floor
 from gammamesh.protocol.codec.packed import PackedReadings
 from gammamesh.region.log.entries import is_reading_entry
-from gammamesh.region.log.received_ranges import Ledger
+from gammamesh.region.log.received_ranges import ReceivedRangeIndex
 
 FIRST_SEQUENCE = 0
 LAST_SEQUENCE = 255
@@ -34,7 +34,7 @@ class ForwardEncoder:
     """One stream. The times of its messages must not decrease."""
 
     def __init__(self) -> None:
-        self._ledger = Ledger()
+        self._ledger = ReceivedRangeIndex()
         self._sequence = FIRST_SEQUENCE
 
     def encode(self, forward: Forward) -> bytes:
@@ -47,7 +47,7 @@ class ForwardDecoder:
     """Decodes one follower's streams. After an error it accepts only the start of a new one."""
 
     def __init__(self) -> None:
-        self._ledger = Ledger()
+        self._ledger = ReceivedRangeIndex()
         self._sequence = FIRST_SEQUENCE
 
     def decode(self, data: bytes) -> Forward:
@@ -55,7 +55,7 @@ class ForwardDecoder:
         if not is_reading_entry(data[1:]) or data[0] not in (FIRST_SEQUENCE, expected):
             raise ProtocolError(f"forward {data[:2].hex()} does not continue at {expected}")
         if data[0] == FIRST_SEQUENCE:
-            self._ledger = Ledger()
+            self._ledger = ReceivedRangeIndex()
         readings = self._ledger.apply_packed(data[1:])
         self._sequence = _get_next_sequence(data[0])
         return Forward(self._ledger.time_s, readings, self._ledger.list_last_floors())

@@ -22,7 +22,7 @@ from gammamesh.region.ingest.budget import ReadingBudget
 from gammamesh.region.ingest.forward_stream import Forward, ForwardEncoder
 from gammamesh.region.ingest.pending import MAX_HELD_COUNT
 from gammamesh.region.ingest.recent_codec import RecentBlock, encode_recent
-from gammamesh.region.log.received_ranges import Ledger
+from gammamesh.region.log.received_ranges import ReceivedRangeIndex
 
 FRESH_LINK_FRACTION = 0.7
 BACKFILL_LINK_FRACTION = 0.45
@@ -81,7 +81,9 @@ class Forwarder:
             if backfill.size:
                 self._send_backfill(leader, time_s, backfill, now)
 
-    def forward_unlogged(self, leader: int, tail: Ledger, is_backup: bool, now: float) -> None:
+    def forward_unlogged(
+        self, leader: int, tail: ReceivedRangeIndex, is_backup: bool, now: float
+    ) -> None:
         """Send the fresh readings that `tail`, the ledger at the end of the log, lacks.
 
         Call after each reading entry, which also repeats a lost message. A follower that
@@ -111,7 +113,7 @@ class Forwarder:
             timeout_s = BACKFILL_TIMEOUT_S + 2 * BACKUP_DELAY_S * is_backup
             self._forward_stalled_backfill(leader, tail, now - timeout_s, now)
 
-    def _is_entry_full(self, tail: Ledger) -> bool:
+    def _is_entry_full(self, tail: ReceivedRangeIndex) -> bool:
         """Return whether the log has grown by two seconds, and not only by what was forwarded."""
         logged_count = tail.reading_total - self._reading_total
         forwarded_count = self._unlogged.shape[1]
@@ -121,7 +123,7 @@ class Forwarder:
         self._reading_total, detector_count = tail.reading_total, self._budget.detector_count
         return logged_count >= max(2 * detector_count, forwarded_count + detector_count / 2)
 
-    def _remove_logged_backfill(self, tail: Ledger, now: float) -> None:
+    def _remove_logged_backfill(self, tail: ReceivedRangeIndex, now: float) -> None:
         """The leader logs backfill in the order of arrival, so later blocks wait for their turn."""
         logged_count = 0
         for block in self._waiting_backfill:
@@ -133,7 +135,7 @@ class Forwarder:
         self._waiting_backfill = [block for block in self._waiting_backfill if block.readings.size]
 
     def _forward_stalled_backfill(
-        self, leader: int, tail: Ledger, stalled_before: float, now: float
+        self, leader: int, tail: ReceivedRangeIndex, stalled_before: float, now: float
     ) -> None:
         parts, free_count = [], UNLOGGED_BACKFILL_COUNT
         for block in self._waiting_backfill:

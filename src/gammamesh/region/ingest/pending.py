@@ -12,7 +12,7 @@ import numpy as np
 
 from gammamesh.model.reading import Floor, Reading
 from gammamesh.protocol.codec.packed import TIME_BITS, TIME_MASK, PackedReadings, pack_readings
-from gammamesh.region.log.received_ranges import Ledger
+from gammamesh.region.log.received_ranges import ReceivedRangeIndex
 
 MAX_HELD_COUNT = 60_000
 MAX_BACKFILL_COUNT = 50_000
@@ -55,7 +55,9 @@ class PendingReadings:
     def is_held(self, slot: int, time_s: int) -> bool:
         return slot << TIME_BITS | time_s in self._counts
 
-    def add_readings(self, readings: PackedReadings, ledger: Ledger, newest_s: int) -> None:
+    def add_readings(
+        self, readings: PackedReadings, ledger: ReceivedRangeIndex, newest_s: int
+    ) -> None:
         """Hold the new ones among `readings`. Those after `newest_s` have a wrong time."""
         keys, counts = ledger.select_awaited(readings, newest_s).tolist()
         added = dict(zip(keys, counts, strict=True))
@@ -72,11 +74,13 @@ class PendingReadings:
         self._counts |= added
         self._queued_keys += added
 
-    def add_arrivals(self, ledger: Ledger, newest_s: int) -> None:
+    def add_arrivals(self, ledger: ReceivedRangeIndex, newest_s: int) -> None:
         arrivals, self.arrivals = pack_readings(self.arrivals), []
         self.add_readings(arrivals, ledger, newest_s)
 
-    def add_floors(self, floors: Iterable[Floor], ledger: Ledger, newest_s: int) -> None:
+    def add_floors(
+        self, floors: Iterable[Floor], ledger: ReceivedRangeIndex, newest_s: int
+    ) -> None:
         for slot, floor_s in floors:
             is_valid = self._floors.get(slot, 0) < floor_s <= newest_s
             if is_valid and ledger.is_floor_new(slot, floor_s):
@@ -88,7 +92,10 @@ class PendingReadings:
             del self._counts[key]
 
     def requeue(
-        self, ledger: Ledger, tail: Ledger | None = None, newest_s: int = TIME_MASK
+        self,
+        ledger: ReceivedRangeIndex,
+        tail: ReceivedRangeIndex | None = None,
+        newest_s: int = TIME_MASK,
     ) -> None:
         """Drop what `ledger` does not await. Queue the rest through `newest_s`, if `tail` does."""
         awaited = ledger.select_awaited(self._pack(self._counts))
@@ -110,7 +117,7 @@ class PendingReadings:
             counts |= {key: arrived[key] for key in (arrived.keys() & keys) - counts.keys()}
         return counts
 
-    def list_unlogged(self, tail: Ledger, newest_s: int) -> PackedReadings:
+    def list_unlogged(self, tail: ReceivedRangeIndex, newest_s: int) -> PackedReadings:
         """Return the fresh readings through `newest_s` that `tail` awaits. They stay queued.
 
         What `tail` holds leaves the queue, and stays held until it commits.

@@ -34,7 +34,7 @@ from gammamesh.protocol.link.port import FRAME_OVERHEAD_BYTES, Priority, Radio
 from gammamesh.region import messages
 from gammamesh.region.ingest.pending import PendingReadings
 from gammamesh.region.log.entries import is_reading_entry
-from gammamesh.region.log.received_ranges import EntryKeys, Ledger
+from gammamesh.region.log.received_ranges import EntryKeys, ReceivedRangeIndex
 from gammamesh.region.log.tail import LogTail
 
 MAX_DATAGRAM_BYTES = 200
@@ -213,12 +213,12 @@ class EntryRebuilder:
         self._tail = tail
         self._references: dict[int, _Reference] = {}
         """By log index."""
-        self._key_ledger, self._key_index, self._term = Ledger(), -1, -1
+        self._key_ledger, self._key_index, self._term = ReceivedRangeIndex(), -1, -1
         """It has the keys through that index of that term's leader, and no counts."""
 
     def rebuild_entry(self, log_index: int, data: bytes) -> bytes | None:
         """The `RebuildEntry` of consensus. An empty result never matches a digest."""
-        if (ledger := self._tail.get_ledger(self.raft.log, log_index - 1)) is None:
+        if (ledger := self._tail.get_received_ranges(self.raft.log, log_index - 1)) is None:
             return None
         if self._term != self.raft.term or log_index not in self._references:
             self._key_ledger, self._key_index = ledger.copy(), log_index - 1

@@ -20,16 +20,16 @@ from gammamesh.protocol.codec.packed import (
     join_readings,
     unpack_readings,
 )
-from gammamesh.region.clock.timeline import CURRENT_DATING, Dating, Timeline
+from gammamesh.region.clock.timeline import CURRENT_TIME_MAPPING, Timeline, TimeMapping
 from gammamesh.region.log.entries import is_correction_entry
-from gammamesh.region.log.received_ranges import Ledger
+from gammamesh.region.log.received_ranges import ReceivedRangeIndex
 from gammamesh.region.log.store import RegionStore, decode_segment
 
 
 def _decode_packed(
     ledger_state: bytes | None, entries: Iterable[bytes], first_s: int, last_s: int
 ) -> PackedReadings:
-    ledger = Ledger.from_state(ledger_state)
+    ledger = ReceivedRangeIndex.from_state(ledger_state)
     readings = join_readings([ledger.apply_packed(data) for data in entries])
     times_s = readings[0] & TIME_MASK
     return readings.compress((first_s <= times_s) & (times_s <= last_s), axis=1)
@@ -43,7 +43,7 @@ def decode_entries(
 
 
 def read_stored_readings(
-    store: RegionStore, first_s: int, last_s: int, dating: Dating = CURRENT_DATING
+    store: RegionStore, first_s: int, last_s: int, time_mapping: TimeMapping = CURRENT_TIME_MAPPING
 ) -> PackedReadings:
     """Return the archived and logged readings of those site seconds, unsorted, maybe repeated."""
 
@@ -52,7 +52,7 @@ def read_stored_readings(
         parts.append(_read_log_tail(store))
         return join_readings([_decode_packed(*part, first_log_s, last_log_s) for part in parts])
 
-    return read_timeline(store).read_site_readings(read_readings, first_s, last_s, dating)
+    return read_timeline(store).read_site_readings(read_readings, first_s, last_s, time_mapping)
 
 
 def list_stored_spans(store: RegionStore) -> list[Interval]:
@@ -65,7 +65,7 @@ def list_stored_spans(store: RegionStore) -> list[Interval]:
 
 def read_timeline(store: RegionStore) -> Timeline:
     ledger_state, entries = _read_log_tail(store)
-    ledger = Ledger.from_state(ledger_state)
+    ledger = ReceivedRangeIndex.from_state(ledger_state)
     for data in filter(is_correction_entry, entries):
         ledger.apply_packed(data)
     return ledger.timeline
@@ -74,7 +74,7 @@ def read_timeline(store: RegionStore) -> Timeline:
 def read_last_time_s(store: RegionStore) -> int:
     """Return the site time of the last stored reading entry, or -1."""
     ledger_state, entries = _read_log_tail(store)
-    ledger = Ledger.from_state(ledger_state)
+    ledger = ReceivedRangeIndex.from_state(ledger_state)
     for data in entries:
         ledger.apply_packed(data)
     return ledger.time_s - ledger.timeline.correction_s

@@ -42,7 +42,7 @@ from gammamesh.protocol.codec.packed import (
     unpack_readings,
 )
 from gammamesh.region.clock.timeline import Timeline
-from gammamesh.region.log import received_range_kernels as ledger_kernels
+from gammamesh.region.log import received_range_kernels
 from gammamesh.region.log.entries import (
     ScoringLag,
     decode_correction_entry,
@@ -86,7 +86,7 @@ class _CompactState(_State, array_like=True):
     hole_steps: list[int] = []
 
 
-class Ledger:
+class ReceivedRangeIndex:
     """The state after some log prefix.
 
     `time_s` is the time of the last reading entry, `evidence_time_s` that of the newest count, and
@@ -110,7 +110,7 @@ class Ledger:
         self._last_floors = NO_KEYS
 
     @classmethod
-    def from_state(cls, state: bytes | None) -> "Ledger":
+    def from_state(cls, state: bytes | None) -> "ReceivedRangeIndex":
         ledger = cls()
         if state:
             fields = msgspec.msgpack.decode(zlib.decompress(state), type=_CompactState)
@@ -124,7 +124,7 @@ class Ledger:
             ledger._count_models = np.array(fields.count_models, np.int64).T.copy()
         return ledger
 
-    def copy(self) -> "Ledger":
+    def copy(self) -> "ReceivedRangeIndex":
         ledger = copy.copy(self)
         ledger._heads, ledger._count_models = self._heads.copy(), self._count_models.copy()
         return ledger
@@ -179,7 +179,7 @@ class Ledger:
 
     def select_awaited(self, readings: PackedReadings, newest_s: int = TIME_MASK) -> PackedReadings:
         """Return the `readings` through `newest_s` that are neither held nor declared lost."""
-        return ledger_kernels.select_awaited(readings, self._heads, self._holes, newest_s)
+        return received_range_kernels.select_awaited(readings, self._heads, self._holes, newest_s)
 
     def list_last_floors(self) -> list[Floor]:
         """Return the floors of the last reading entry."""
@@ -227,7 +227,7 @@ class Ledger:
     ) -> PackedReadings:
         keys, _ = self._code_keys(stream, time_s, keys, floors)
         readings = code_counts(stream, keys, counts, self._count_models)
-        total, newest_s = ledger_kernels.summarize_counts(readings)
+        total, newest_s = received_range_kernels.summarize_counts(readings)
         self.reading_total += total
         self.evidence_time_s = max(self.evidence_time_s, newest_s)
         return readings
@@ -236,7 +236,7 @@ class Ledger:
         self, stream: Stream, time_s: int, keys: Integers, floors: Integers
     ) -> tuple[Integers, Integers]:
         previous_s = self.time_s
-        self.time_s, keys, floors, slot_count = ledger_kernels.code_entry_keys(
+        self.time_s, keys, floors, slot_count = received_range_kernels.code_entry_keys(
             stream, self._heads, self._holes, self.time_s, time_s, keys, floors
         )
         if stream[IS_INVALID]:
@@ -247,7 +247,7 @@ class Ledger:
             self._heads = np.pad(self._heads, (0, new_count), constant_values=-1)
             padding = ((0, new_count), (0, 0))
             self._count_models = np.pad(self._count_models, padding, constant_values=UNSEEN)
-        self._holes = ledger_kernels.record_keys(self._heads, self._holes, keys, floors)
+        self._holes = received_range_kernels.record_keys(self._heads, self._holes, keys, floors)
         self._holes_by_slot, self._last_floors = None, floors
         self.last_key_bytes = stream.item(POSITION) + 7 >> 3
         return keys, floors

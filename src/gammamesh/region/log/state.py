@@ -26,7 +26,7 @@ from gammamesh.region.log.forks import (
     find_shared_prefix,
     find_shared_term_end,
 )
-from gammamesh.region.log.received_ranges import Ledger
+from gammamesh.region.log.received_ranges import ReceivedRangeIndex
 from gammamesh.region.log.store import (
     SEGMENT_ENTRY_COUNT,
     Checkpoint,
@@ -60,7 +60,7 @@ class AppliedState:
     """
 
     position: LogPosition
-    ledger: Ledger
+    ledger: ReceivedRangeIndex
     last_decision: Decision | None
     _engine: EngineCheckpoint
     _acceptances: dict[int, bool]
@@ -154,7 +154,7 @@ class AppliedState:
             self._append_end(self.ledger.forks),
             self._append_end(self.ledger.term_ends),
         )
-        ledger_state = Ledger.from_state(fields[0]).export_state()
+        ledger_state = ReceivedRangeIndex.from_state(fields[0]).export_state()
         self._load(Checkpoint(snapshot.position, ledger_state, *fields[1:]))
         prefix = find_shared_term_end(term_ends, self._append_end(self.ledger.term_ends))
         prefix = prefix or find_shared_prefix(forks, self._append_end(self.ledger.forks))
@@ -177,7 +177,7 @@ class AppliedState:
 
     def _load(self, checkpoint: Checkpoint) -> None:
         self.position = checkpoint.position
-        self.ledger = Ledger.from_state(checkpoint.ledger_state)
+        self.ledger = ReceivedRangeIndex.from_state(checkpoint.ledger_state)
         self.last_decision = None
         if checkpoint.decision is not None:
             self.last_decision = decode_decision(checkpoint.decision, self._region)

@@ -2,7 +2,7 @@
 
 from gammamesh.consensus.log import RaftLog
 from gammamesh.model.reading import LOG_START
-from gammamesh.region.log.received_ranges import Ledger
+from gammamesh.region.log.received_ranges import ReceivedRangeIndex
 from gammamesh.region.log.state import AppliedState
 
 
@@ -12,9 +12,9 @@ class LogTail:
     def __init__(self, state: AppliedState) -> None:
         self._state = state
         self._position = LOG_START
-        self._ledger = Ledger()
+        self._ledger = ReceivedRangeIndex()
 
-    def get_ledger(self, log: RaftLog, log_index: int) -> Ledger | None:
+    def get_received_ranges(self, log: RaftLog, log_index: int) -> ReceivedRangeIndex | None:
         """Return the ledger after `log_index`, for reading only, or None if it is not known yet."""
         applied, position = self._state.position, self._position
         if log.has_unapplied_snapshot or applied.log_index > log_index:

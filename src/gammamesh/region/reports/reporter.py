@@ -59,7 +59,7 @@ from gammamesh.protocol.codec.numbers import encode_limit
 from gammamesh.protocol.codec.reading_codec import encode_readings
 from gammamesh.protocol.link.port import MAX_MESSAGE_BYTES, Priority, Radio
 from gammamesh.region.clock.log_clock import DeskTime
-from gammamesh.region.clock.timeline import Dating
+from gammamesh.region.clock.timeline import TimeMapping
 from gammamesh.region.log.archive import (
     has_expired_since,
     is_archived_since,
@@ -130,7 +130,9 @@ class ReplicaView(Protocol):
     def accept_log_gap(self, gap_term: int, now: float) -> None: ...
     def get_log_time(self, now: float) -> float | None: ...
     def get_health(self, now: float) -> RegionHealth: ...
-    def read_readings(self, first_s: int, last_s: int, dating: Dating) -> list[Reading]: ...
+    def read_readings(
+        self, first_s: int, last_s: int, time_mapping: TimeMapping
+    ) -> list[Reading]: ...
     def request_confirmation(self, now: float) -> int: ...
     def observe_witness(self, position: LogPosition, now: float) -> None: ...
     def observe_untagged_witness(self, position: LogPosition) -> None: ...
@@ -558,8 +560,8 @@ class DeskReporter:
         slots, last_s = set(request.slots), request.first_s + request.second_count - 1
         blocks: list[bytes] = []
         while True:
-            dating = Dating(len(blocks), request.correction_s, request.is_original)
-            readings = self._view.read_readings(request.first_s, last_s, dating)
+            time_mapping = TimeMapping(len(blocks), request.correction_s, request.is_original)
+            readings = self._view.read_readings(request.first_s, last_s, time_mapping)
             readings = [reading for reading in readings if reading[0] in slots]
             if blocks and not readings:
                 return tuple(blocks)

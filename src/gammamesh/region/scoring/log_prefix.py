@@ -7,7 +7,7 @@ from typing import NamedTuple
 from gammamesh.engine import offer_pause
 from gammamesh.model.intervals import Interval
 from gammamesh.protocol.codec.packed import TIME_MASK, PackedReadings, join_readings
-from gammamesh.region.log.received_ranges import Ledger
+from gammamesh.region.log.received_ranges import ReceivedRangeIndex
 from gammamesh.region.log.store import RegionStore, Segment, decode_segment
 from gammamesh.region.scoring.scorer import LogSegment
 
@@ -80,7 +80,7 @@ def _unpack_segment(segment: Segment) -> RecentSegment:
 
 
 def _decode_entries(segment: RecentSegment, last_index: int) -> _Decoded:
-    ledger, blocks = Ledger.from_state(segment.ledger_state), []
+    ledger, blocks = ReceivedRangeIndex.from_state(segment.ledger_state), []
     for data in segment.entries[: max(last_index - segment.after_index, 0)]:
         blocks.append(ledger.apply_packed(data))
         if len(blocks) % ENTRIES_PER_STEP == 0:

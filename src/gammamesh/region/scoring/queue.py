@@ -20,7 +20,7 @@ from gammamesh.model.neighbor_context import NeighborContext
 from gammamesh.model.status import EngineHealth
 from gammamesh.protocol.codec.packed import PackedReadings, join_readings
 from gammamesh.region.halo.neighbor_reports import NeighborReport
-from gammamesh.region.log.received_ranges import Ledger
+from gammamesh.region.log.received_ranges import ReceivedRangeIndex
 from gammamesh.region.scoring.engine_checkpoint import EngineCheckpoint
 from gammamesh.region.scoring.jobs import Job, JobQueue
 from gammamesh.region.scoring.log_prefix import LogPrefix
@@ -164,14 +164,18 @@ class ScoringQueue:
 
     # The leader
 
-    def take_over(self, unapplied: Sequence[PackedReadings], tail: Ledger) -> None:
+    def take_over(self, unapplied: Sequence[PackedReadings], tail: ReceivedRangeIndex) -> None:
         """`tail` is the ledger after the `unapplied` entries."""
         self._log_time_s, self._gate = tail.time_s, LogGate()
         self._reading_total = tail.reading_total
         self._submit_leader_job(partial(self._scorer.take_over, unapplied, tail.time_s))
 
     def score(
-        self, unapplied: Sequence[PackedReadings], tail: Ledger, *, has_undelivered_readings: bool
+        self,
+        unapplied: Sequence[PackedReadings],
+        tail: ReceivedRangeIndex,
+        *,
+        has_undelivered_readings: bool,
     ) -> None:
         """Score the last of the `unapplied` entries. Requires that not `is_deciding`."""
         batch, self._log_time_s = self._open_batch or _Batch(), tail.time_s
