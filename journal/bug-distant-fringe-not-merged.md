@@ -20,6 +20,6 @@ the new owner's decision can arrive second. Two sources 70 m apart then became o
 **Fix.** A region passes a relayed source on only if it came from a neighbor whose detectors are closer to it. That distance grows along the way, so no report can
 return, and the message needs no hop count. The source must be strong enough to be seen a region farther.
 
-**Open.** At 1,000,000 cps, site 0 still keeps a second incident. Its own vague track lies 600 m from the report, and is not merged into it.
+**Open.** At 1,000,000 cps, site 1 of sites 0 to 6 still keeps a second incident. Its own vague track lies 600 m from the report, and is not merged into it.
 
-**Test.** `tests/desk/test_distant_fringe.py`.
+**Tests.** `tests/desk/test_distant_fringe.py`. The open case is in `tests/known_issues/test_open_distant_fringe.py`.

@@ -44,7 +44,7 @@ On fresh seeds, from 4630000, 4 of 80 restarts alarm (95% bounds: 1.4 to 12%). A
 
 **Open.** In rows of 10 s, the cleaning stage drops the highest rows, and 1 of the test's 10 restarts alarms a minute later. Odds that stop it lose brief sources.
 
-**Tests.** `tests/engine/test_restarts_and_dips.py`. The logged case in `tests/known_issues/test_open_engine.py` is an expected failure.
+**Tests.** `tests/engine/test_restarts_and_dips.py`. The logged case in `tests/known_issues/test_open_engine.py` is an expected failure, and so is the brief source of `test_open_brief_source.py` there (1 of 60 sites from 5590000).
 
 **A second cause** showed in seed 3430005: at 1,112 s the group led by 17 nats, and a second later a source by 11. An outage makes several onsets equal, but each has its own
 rain field under no change, and so its own zero. The shielded source had its highest statistic at an onset whose zero was 52 nats lower, and the group was not tested there.
