@@ -1,6 +1,6 @@
 # A 12-hour clock without AM or PM was read as an outage
 
-Found by an independent tester of the operator's tools, as a lead.
+Found by an independent check of the operator's tools, as a suspicion.
 
 ## How it showed
 
@@ -16,7 +16,7 @@ Rows may be in any order, and only the hour that repeats in autumn was checked f
 `check_clock_wraps` refuses a step of one detector's rows between the hours 12 and 1 that runs against the adjacent steps, and that
 would be one interval on a 12-hour clock.
 
-That missed a wrap between two files or blocks, where hourly rotation puts every one, and a wrap at midnight alone. A further tester
+That missed a wrap between two files or blocks, where hourly rotation puts every one, and a wrap at midnight alone. A further check
 lost a source to it. `ClockUsage` takes the times of the whole log, in any order. It refuses one that has only the hours 1 to 12 and no AM or PM,
 if a 12-hour clock would close a gap to within one step between rows. A 24-hour log with exactly such a gap is refused too.
 
@@ -24,7 +24,7 @@ A log from noon until after midnight still passed, if 01:00 began a file: its no
 The last row before the wrap now counts, whatever follows it. A log that lies within one half day, or is exactly 00:00 to 12:00 in
 several files, has the same times as a valid one, and is read on a 24-hour clock.
 
-A further tester had a valid log refused: 09:00 to 11:59, and 12:00 to 12:59 of the next day. A 12-hour logger that runs from 21:00 to 00:59
+A further check had a valid log refused: 09:00 to 11:59, and 12:00 to 12:59 of the next day. A 12-hour logger that runs from 21:00 to 00:59
 writes the same bytes, so no reader can read both correctly, and the refusal stays. A `T` or an offset proves nothing, since `hh` for `HH` gives both.
 Parquet's timestamp and time types were refused too, with advice that cannot be followed. They are numbers, and are now trusted like Unix times.
 
@@ -34,7 +34,7 @@ Parquet's timestamp and time types were refused too, with advice that cannot be 
 - Also requiring that the times before and after the step do not overlap missed a 12-hour table by detector, and still refused a valid
   one of several blocks.
 
-Independent testers showed both. `tests/planning/test_count_order.py` has their files.
+Independent checks showed both. `tests/planning/test_count_order.py` has their files.
 
 ## Test
 

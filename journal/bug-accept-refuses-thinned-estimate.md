@@ -1,6 +1,6 @@
 # An acceptance was refused after 128 estimates
 
-**Found by** a developer's review of the check against forged revisions.
+**Found by** a review of the check against forged revisions.
 
 **How it showed.** `accept` answered 422 for a revision that was still valid.
 

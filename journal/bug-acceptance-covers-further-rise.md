@@ -1,6 +1,6 @@
 # A pending acceptance covered a further source
 
-**Found by** the independent tester of the clients.
+**Found by** the independent check of the clients.
 
 **How it showed.** 100 cps were accepted while the desks lacked the radio, and 20 cps arrived beside them. The region published
 that rise, and then ended the incident as accepted.

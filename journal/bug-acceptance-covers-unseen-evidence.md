@@ -1,6 +1,6 @@
 # An acceptance covered evidence that its author never saw
 
-**Found by** the independent testers of the clients, of resume and clocks, and of the console.
+**Found by** the independent checks of the clients, of resume and clocks, and of the console.
 
 **How it showed.** "Accept as background" hid a source, and the webhook got AllClear:
 
@@ -23,7 +23,7 @@ an acceptance whose revision no longer covers its incident, as it does for a thr
 AllClear only once the incident has ended. The circle and the limit come from the client's `revision`, so
 the desk refuses one whose estimate no decision has.
 
-**What failed.** The testers tried redating alone, which fixed 3 of 5 runs: the seen estimate can end
+**What failed.** The checks tried redating alone, which fixed 3 of 5 runs: the seen estimate can end
 exactly where the gap starts. Dating the waiver by the seen estimate was rejected without a run. That
 estimate is usually last published 45 s after the onset, and the onsets just after a strong source's
 arrival cannot be excluded, so the region would stay `undecided`. Revoking for every step up undid an

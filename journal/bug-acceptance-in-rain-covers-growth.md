@@ -1,6 +1,6 @@
 # An item that grew in the rain in which it was accepted got `clear`
 
-**Found by** the independent tester of the engine, with `replay`.
+**Found by** the independent check of the engine, with `replay`.
 
 **How it showed.** An excess of 3.5 cps was accepted as rain began, grew to 8 cps in that rain, and stayed under `clear` for good.
 

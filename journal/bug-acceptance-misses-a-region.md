@@ -1,6 +1,6 @@
 # An acceptance or its revocation missed a region
 
-**Found by** the independent testers of the operator's tools and of the clients' record.
+**Found by** the independent checks of the operator's tools and of the clients' record.
 
 **How it showed.** After a split, a revocation reopened nothing and the new region was `clear` over the
 source. After a restart, neighbors alarmed on 19 of 21 accepted border sources. An incident that was

@@ -1,6 +1,6 @@
 # A console test failed in about 1 run of 10
 
-Found by the lead, in a run of the console's tests.
+Found in a run of the console's tests.
 
 ## How it showed
 

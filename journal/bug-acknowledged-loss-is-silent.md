@@ -1,6 +1,6 @@
 # An acknowledged alarm lost its signal without a sound
 
-**Found by** an independent tester of the console, in Chromium (U5).
+**Found by** an independent check of the console, in Chromium.
 
 **How it showed.** After an acknowledgement the source was removed. The guide promised a sound, and the API page none.
 Under a Threat's headline the banner omitted the loss.

@@ -1,6 +1,6 @@
 # A later leader listed an adopted incident again
 
-**Found by** the fixer of the region package, in simulated clusters. A tester had seen one `past_source` ghost after all nodes restarted.
+**Found by** the work on the region package, in simulated clusters. A check had seen one `past_source` ghost after all nodes restarted.
 
 **How it showed.** A 40 cps source arrived while its region was down, and the neighbor listed it 50 m off. The region returned, took over the id, and
 ended the incident when the source left. The next leader published it again as `past_source`, in 2 of 8 seeds.

@@ -1,6 +1,6 @@
 # An alarm that opened during a drill was never sent as Actual
 
-**Found by** the independent tester of the clients.
+**Found by** the independent check of the clients.
 
 **How it showed.** A real source alarmed while the desk had `--drill`. After a restart without it, the incident
 was active and escalated, and its only messages had the status `Exercise`.

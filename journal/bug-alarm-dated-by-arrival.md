@@ -1,6 +1,6 @@
 # An alarm was dated by its arrival at the desk
 
-**Found by** a second independent tester of the clients.
+**Found by** a second independent check of the clients.
 
 **How it showed.** A desk that had been down dated an alarm 96 s late.
 

@@ -1,6 +1,6 @@
 # `alarm` with the reason `gathering_evidence`
 
-**Found by** a second independent tester of the clients.
+**Found by** a second independent check of the clients.
 
 **How it showed.** That pair lasted from 30 s after an outage during an alarm.
 

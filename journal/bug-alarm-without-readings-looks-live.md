@@ -1,6 +1,6 @@
 # An alarm without readings looked live
 
-**Found by** the browser tester.
+**Found by** the browser check.
 
 **How it showed.** With all detectors stopped, cards had no warning, the counter said "0 Alarm", and a
 failed health request left its table unmarked.

@@ -1,6 +1,6 @@
 # No desk sent an all-clear while a neighboring region had an unrelated incident
 
-- **Found by:** an independent tester of [an earlier fix](bug-all-clear-ignores-unheard-region.md), which had caused it.
+- **Found by:** an independent check of [an earlier fix](bug-all-clear-ignores-unheard-region.md), which had caused it.
 - **Symptom:** The operator's desk was cut from a neighboring region, and its peer from the incident's region. The neighbor opened an incident 285 m away.
   The all-clear of the ended incident left only when the cut ended.
 - **Cause:** It waited for any newer decision that the peer had of any neighbor.

@@ -1,6 +1,6 @@
 # An outdated all-clear followed the peer's escalated alarm
 
-- **Found by:** an independent tester of the clients.
+- **Found by:** an independent check of the clients.
 - **Symptom:** A border source merged into the id of a region that one desk could not reach. At its peer it was Innocent, then grew and escalated.
   The first desk copied the record and sent AllClear, which stayed the receiver's last notice.
 - **Cause:** An all-clear waited only for the regions of this desk's own sightings.

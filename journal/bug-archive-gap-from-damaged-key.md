@@ -1,6 +1,6 @@
 # An archive gap that does not exist
 
-**Found by** the simulation (seed 2006390), and shown on real processes by the independent tester of the client record.
+**Found by** the simulation (seed 2006390), and shown on real processes by the independent check of the client record.
 
 **Symptom.** A node lists decisions 6 to 55 as missing for good, although the log has only 5. Nothing is lost.
 

@@ -1,6 +1,6 @@
 # `audit` disputes a correct alarm beside a source that it does not list
 
-**Found by** an independent tester of the operator's tools.
+**Found by** an independent check of the operator's tools.
 
 **How it showed.** Sources of 12 and 25 cps arrived together, 131 m apart, in two regions. The first was recomputed as 2.8 to 4.8 cps.
 

@@ -1,6 +1,6 @@
 # `audit` learned a departed source as background
 
-- **Found by:** an independent tester of the audit's fixes.
+- **Found by:** an independent check of the audit's fixes.
 - **Symptom:** 100 cps stands for 620 s and leaves. 80 s later, 12 cps arrives 80 m away. `audit` recomputed 3 to 6 cps and exited 1, on 3 of 3 clusters.
 - **Cause:** The departed source was in the `LEAD_S` from which the audit learns its backgrounds. Of several accepted sources, all or none were subtracted.
 - **Fix:** Those seconds are cut at each logged arrival and departure. A period's mean counts less its sources' excess, with that excess's variance.

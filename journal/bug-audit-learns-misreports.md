@@ -1,6 +1,6 @@
 # `audit` rejected an intact alarm after a counter's fault
 
-Found by the independent tester of clients.
+Found by the independent check of clients.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # `audit` learned a source that arrived in an outage as background
 
-- **Found by:** an independent tester of [the search for a local drop](bug-audit-learns-departed-source.md), which made it worse.
+- **Found by:** an independent check of [the search for a local drop](bug-audit-learns-departed-source.md), which made it worse.
 - **Symptom:** 300 cps arrived while the nodes were paused for 200 s. `audit` recomputed 6 cps and exited 1.
 - **Cause:** The logged onset was 173 s late, so the seconds from which the backgrounds are learned held the source. It lifted the median slot,
   the far slots passed for a drop, and only the seconds with the source were kept.

@@ -1,6 +1,6 @@
 # `audit` rejected intact alarms, or could not run
 
-Found by the design reviewer, and independent testers of recovery and of the operator's tools.
+Found by the design review, and independent checks of recovery and of the operator's tools.
 
 ## How it showed
 
@@ -20,7 +20,7 @@ seen nearby, so its own can be far lower, and more evidence refutes no alarm.
 
 ## Open, and not attempted
 
-The checksum was part of K60. `audit` still misses a forger who rewrites every copy and the decision. No expected failure shows that.
+`audit` still misses a forger who rewrites every copy and the decision. No expected failure shows that.
 
 ## Test
 

@@ -1,6 +1,6 @@
 # `audit` disputed a correct alarm after an accepted source had left
 
-**Found by** an independent tester of [the subtraction of unlisted sources](bug-audit-beside-unlisted-source.md), which caused it.
+**Found by** an independent check of [the subtraction of unlisted sources](bug-audit-beside-unlisted-source.md), which caused it.
 
 **How it showed.** A source of 100 cps was accepted and left. Within 10 minutes of its onset, one of 12 cps arrived 80 m away.
 `audit` exited 1 on 3 of 4 clusters.

@@ -1,6 +1,6 @@
 # `audit --nodes` reported a mismatch when a neighbor's copy was absent
 
-Found by an independent tester of the operator's tools.
+Found by an independent check of the operator's tools.
 
 ## How it showed
 

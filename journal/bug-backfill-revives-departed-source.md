@@ -1,6 +1,6 @@
 # A backfill listed a departed source as present
 
-**Found by** the tester of the core.
+**Found by** the check of the core.
 
 **How it showed.** Two sources stood 140 m apart, and the detectors around the second were cut off. Both left. When the late readings
 arrived, the region alarmed on the first source again, and cited seconds after its departure.

@@ -1,6 +1,6 @@
 # A blank finding overruled a real one
 
-**Found by** an independent tester of the console, in Chromium (U14).
+**Found by** an independent check of the console, in Chromium.
 
 **How it showed.** An inspection was closed with one space, which then stood against a colleague's finding.
 

@@ -1,6 +1,6 @@
 # `replay` omitted a fault between two health samples
 
-Found by the project's own review (K44).
+Found by the project's own review.
 
 ## How it showed
 
@@ -16,7 +16,7 @@ the faults of the cleaning stage: `low`, `high`, `bursting` and `overloaded` lef
 An ended quarantine stays listed too. A withdrawn one does not. Sampling more often was the first idea, and would have
 left the live health report at odds with the manual.
 
-An independent tester found that the desk then opened an inspection item for the recovered detector. It no longer does
+An independent check found that the desk then opened an inspection item for the recovered detector. It no longer does
 (`test_a_recovered_detector_gets_no_second_item`).
 
 ## Test

@@ -1,7 +1,7 @@
 # A strong source that came and went within one page of an outage never alarmed
 
 **Found by** a rerun of `known_source_quiets_visit_outside_hours.py`, which timed out at some wall-clock times, and by an independent
-tester of the core.
+check of the core.
 
 **How it showed.** 40 cps stood for 25 s while the detectors were cut off. In 3 of 6 live runs the region gave only `suspect`. In the
 engine, with 5 to 25 s of 12 to 300 cps at eight phases, 23 of 48 sources had no alarm; all alarmed on timely readings.

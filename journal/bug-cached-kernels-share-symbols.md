@@ -1,6 +1,6 @@
 # A kernel cache could crash every process that loaded it
 
-Found by the fixer of false `clear`, whose tests ended in SIGSEGV until the cache was deleted. A node would have too.
+Found by the work on false `clear`, whose tests ended in SIGSEGV until the cache was deleted. A node would have too.
 
 ## Cause
 

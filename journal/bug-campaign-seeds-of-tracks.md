@@ -1,6 +1,6 @@
 # Campaign seeds with a second id (open)
 
-**Found by** the developer, in the campaigns that checked other fixes, and by [a scorecard](bug-scorecard-seeds-from-3640000.md).
+**Found** in the campaigns that checked other fixes, and by [a scorecard](bug-scorecard-seeds-from-3640000.md).
 
 `false-clear` 3621000 passes since a restarted region has its neighbors' stored reports. A past source at a border got a second id after 58 s,
 because the second region's engine was replaced, and confirmed its track while it knew no id of its neighbor.

@@ -1,6 +1,6 @@
 # One chance reading named a healthy detector faulty
 
-Found by the independent tester of the console (U28).
+Found by the independent check of the console.
 
 ## How it showed
 

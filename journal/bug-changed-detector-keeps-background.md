@@ -1,6 +1,6 @@
 # A detector with another height or tube kept its background
 
-**Found by** the first (height) and the second (efficiency) independent tester of the operator's tools.
+**Found by** the first (height) and the second (efficiency) independent check of the operator's tools.
 
 **How it showed.** Eight adjacent detectors got tubes of twice the size, as the site file declared, and raised a 17 cps
 alarm with no source. A change of height alone did the same.

@@ -1,6 +1,6 @@
 # A listed source was discarded or merged after a later change
 
-**Found by** an independent tester of the core, with `replay`.
+**Found by** an independent check of the core, with `replay`.
 
 **How it showed.** 20,000 cps fell to 400 cps: the incident ended, and a ghost 350 m away replaced it. And 20 cps, 140 m from 1,000 cps,
 were merged 7 minutes after their alarm as further sources came and went, on 9 of 12 seeds.

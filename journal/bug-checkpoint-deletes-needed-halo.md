@@ -1,6 +1,6 @@
 # A checkpoint deleted halo readings that its engine state lacked
 
-**Found by** an independent tester of the core, in 1 of 14 real checkpoints. No wrong answer was shown from it.
+**Found by** an independent check of the core, in 1 of 14 real checkpoints. No wrong answer was shown from it.
 
 **Cause.** A checkpoint keeps the previous engine state while a decision is uncommitted or the engine is being rebuilt.
 It deleted the stored halo readings anyway, so a replay lacked 256 entries of them.
@@ -11,7 +11,7 @@ It deleted the stored halo readings anyway, so a replay lacked 256 entries of th
 
 ## Readings of a queued write
 
-**Found by** a later tester, who read that fix.
+**Found by** a later reading of that fix.
 
 **Cause.** The journal read its earlier records back from the store, which shows only durable writes. A record that was still queued, as on a
 slow disk or just after a neighbor's report, was in neither place. The checkpoint then deleted up to 16 entries of halo readings, and a deposed

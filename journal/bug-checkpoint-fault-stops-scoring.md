@@ -1,6 +1,6 @@
 # An engine fault that the checkpoint causes stops scoring
 
-**Found by** the developer of [the fix for repeating faults](bug-repeating-engine-fault.md). No real state is known to cause one, so the tests inject it.
+**Found by** the work on [the fix for repeating faults](bug-repeating-engine-fault.md). No real state is known to cause one, so the tests inject it.
 
 **How it showed.** The engine raises on loading the newest checkpoint's full or compact state, and all nodes restart. The region stays at
 `scoring_fault`, and a source of 20 cps has no alarm. The region is never `clear`, and the source alarms once the fault is removed.

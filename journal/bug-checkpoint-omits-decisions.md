@@ -1,6 +1,6 @@
 # A restart alarmed again on a departed source, under a new id
 
-**Found by** the fixer of the region package, in 1 of 16 simulated clusters. A tester had seen one such `past_source` ghost after all nodes restarted.
+**Found by** the work on the region package, in 1 of 16 simulated clusters. A check had seen one such `past_source` ghost after all nodes restarted.
 
 **How it showed.** A 40 cps source alarmed and left. Five minutes later all nodes restarted, and the same leader published that visit again under a
 new id, into which it then merged a later incident.
@@ -14,7 +14,7 @@ The check before a split reads the same list, so it now sees those incidents too
 **Not changed.** A snapshot that is made while the sender's engine has a fault, or is being rebuilt, still has only the short list, to bound its radio time.
 By the code, its receiver can repeat such an alarm if it leads within 15 minutes. That was not shown.
 
-**Probably K28.** In `gammamesh chaos a --seed 2000001 --nodes 27 --speed 2`, a past source got a second id after two restarts of its region.
+**Probably an earlier finding too.** In `gammamesh chaos a --seed 2000001 --nodes 27 --speed 2`, a past source got a second id after two restarts of its region.
 Only the symptom matches: no rerun of that seed is recorded.
 
 **Test.** `tests/region/test_older_engine_state.py`.

@@ -1,12 +1,12 @@
 # Retention deleted readings that a neighbor's alarm cites
 
-Found by the independent tester of the core, the independent tester of the operator's tools and the design
-reviewer.
+Found by the independent check of the core, the independent check of the operator's tools and the design
+review.
 
 ## How it showed
 
 A region or one node was down while its neighbor alarmed. After `retention_days`, `audit` reported the cited
-readings missing. A second tester of the core kept a node down with one damaged byte of a pin.
+readings missing. A second check of the core kept a node down with one damaged byte of a pin.
 
 ## Cause
 

@@ -1,6 +1,6 @@
 # `clear` returned before an outage's readings were delivered
 
-**Found by** an independent tester. `clear` preceded the alarm of a source in the backfill.
+**Found by** an independent check. `clear` preceded the alarm of a source in the backfill.
 
 **Cause.** Only the ledger knows which readings are still awaited. The engine verified the gap by comparing before and after.
 

@@ -1,6 +1,6 @@
 # After a cut of under 30 s, `clear` returned before the backfill
 
-**Found by** an independent tester of the core, with a 26 s cut that hid a source.
+**Found by** an independent check of the core, with a 26 s cut that hid a source.
 
 **Cause.** Only a hole of 30 s withheld `clear`, and a hole exists only once its detector is back. The desk showed
 `undecided` for the old evidence, but the logged `clear` stood again at the first fresh second.

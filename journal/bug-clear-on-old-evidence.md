@@ -1,6 +1,6 @@
 # `clear` on readings over 20 s old
 
-**Found by** a second independent tester of the clients.
+**Found by** a second independent check of the clients.
 
 **How it showed.** A desk that was cut off gave `clear` with an evidence age of 24 s.
 

@@ -1,6 +1,6 @@
 # `clear` lasted up to 48 s after 60% of the detectors fell silent
 
-**Found by** a second independent tester of the core.
+**Found by** a second independent check of the core.
 
 **How it showed.** Confirmed statuses stayed `clear` for up to 48 s.
 

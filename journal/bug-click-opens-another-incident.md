@@ -1,6 +1,6 @@
 # A click as the queue reordered opened another incident
 
-**Found by** an independent tester of the console, in Chromium (U23).
+**Found by** an independent check of the console, in Chromium.
 
 **How it showed.** Details opened the incident that had just moved under the pointer. Also, "Team 12 is on site", typed
 during the save of "Team 1", became "2 is on site".

@@ -1,6 +1,6 @@
 # A closed inspection item hid a further fault of its detector
 
-- **Found by:** an independent tester, as a lead. Shown with scripted health reports.
+- **Found by:** an independent check, as a suspicion. Shown with scripted health reports.
 - **Symptom:** A detector that read low was repaired, and its item closed. It then stuck, and was not listed under To inspect.
 - **Cause:** An item was rearmed only when its quarantine ended, which takes 2 minutes to a day of normal readings.
 - **Fix:** A closed item is also rearmed when the report names another fault.

@@ -1,6 +1,6 @@
 # A confirmed mast or efficiency column was refused again
 
-- **Found by:** an independent tester of the checks of site files, which caused it.
+- **Found by:** an independent check of the validation of site files, which caused it.
 - **Symptom:** `up --column mast=NAME` could not start, and the `replay` command that `export` prints was refused.
 - **Cause:** Both write a site file, which was read again without the confirmation.
 - **Fix:** Both pass `--column` for it.

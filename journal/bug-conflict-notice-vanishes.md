@@ -1,6 +1,6 @@
 # The notice of an overruled record vanished
 
-**Found by** an independent tester of the console, in Chromium (U18).
+**Found by** an independent check of the console, in Chromium.
 
 **How it showed.** It went when the winner edited again or recorded Resolved, perhaps before its author had seen it.
 

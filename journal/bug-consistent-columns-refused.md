@@ -1,6 +1,6 @@
 # Checks of competing columns refused or misread ordinary files
 
-The independent tester of those checks found each. None was released.
+An independent check of that validation found each. None was released.
 
 | Symptom | Cause | Fix |
 |---|---|---|

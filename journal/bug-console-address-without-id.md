@@ -1,6 +1,6 @@
 # The console said "There is no region undefined"
 
-- **Found by:** an independent tester of the clients.
+- **Found by:** an independent check of the clients.
 - **Symptom:** The typed address `#/region` showed that text. `#/incident` and `#/report` requested the incident `undefined`.
 - **Cause:** The router did not know which views need an id.
 - **Fix:** Without its id, such a view is an unknown address, and shows the map.

@@ -1,6 +1,6 @@
 # A console dropped an alarm when its desk restarted without that decision
 
-**Found by** the independent tester of the clients.
+**Found by** the independent check of the clients.
 
 **How it showed.** The desk's disk was full, a source alarmed, the nodes died and the desk restarted. The console then listed no incident.
 

@@ -1,6 +1,6 @@
 # The console said "Note saved" and stored nothing
 
-**Found by** the independent tester who checked a record of requests against the promises.
+**Found by** an independent check of a record of requests against the promises.
 
 **How it showed.** A note timed out and was stored. An equal note, two notes later, was taken for its retry.
 

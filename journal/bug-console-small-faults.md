@@ -1,6 +1,6 @@
 # Small faults of the console
 
-**Found by** an independent tester of the console, in Chromium.
+**Found by** an independent check of the console, in Chromium.
 
 **How it showed.** A phone of 360 by 600 with three strips showed only the map, which takes every touch. A label at the
 northern edge was cut off. One strength read 2,000 and 2,100. A card stayed at "Escalates in 0 s" without a desk.

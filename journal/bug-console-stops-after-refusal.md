@@ -1,6 +1,6 @@
 # The console stopped polling after one refused request
 
-Found by an independent tester of the console.
+Found by an independent check of the console.
 
 ## How it showed
 

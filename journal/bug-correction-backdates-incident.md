@@ -1,6 +1,6 @@
 # A clock correction moved an open incident into the past
 
-**Found by** a fixer, who applied the decisions of bug-restated-alarm-after-correction.md to a desk's incidents.
+**Found by** applying the decisions of bug-restated-alarm-after-correction.md to a desk's incidents.
 
 **How it showed.** A source arrived at 3660 s. All node clocks then jumped 900 s ahead and were corrected. The incident's `first_s`
 became 2760 s for good, and -5340 s after a jump of 9,000 s. Its `last_s` moved too. The test of a known source's hours starts from `first_s`.
@@ -13,7 +13,7 @@ so `first_s` follows them, and now returns when that correction is undone.
 
 **Rejected.** Always keeping the times as first published: those of an alarm from after the jump are the wrong ones.
 
-**A regression of the first version**, found by an independent tester: any longer gap counted, so an ordinary outage kept a wrong time.
+**A regression of the first version**, found by an independent check: any longer gap counted, so an ordinary outage kept a wrong time.
 A jump during an outage is therefore not undone, and an outage within 4 s of the correction's length is mistaken for one.
 
 **Cost.** Stored sightings gain two optional fields. Those that are already misdated stay so.

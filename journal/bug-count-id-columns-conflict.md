@@ -1,6 +1,6 @@
 # Of two id columns in a count table, the wrong one was read
 
-- **Found by:** an independent tester of the operator's tools. 2287582 has it too.
+- **Found by:** an independent check of the operator's tools. 2287582 has it too.
 - **Symptom:** With small integers in both `device_id` and `sensor_id`, each detector got another's counts, and an alarm was 144 m off.
 - **Cause:** The first alias won. Only site files compared their id columns.
 - **Fix:** `alternatives.py` refuses a further id column that maps the detectors to other detectors of the site. A row number, a cycling one or a gateway's is no such map.

@@ -1,6 +1,6 @@
 # Coverage stayed too high under `clear`
 
-**Found by** the browser tester.
+**Found by** the browser check.
 
 **How it showed.** With every 14th detector stopped, it stayed 7 to 19 points too high.
 

@@ -1,6 +1,6 @@
 # `coverage --counts` took the wrong first minutes
 
-Found by the independent tester of files.
+Found by the independent check of files.
 
 ## How it showed
 

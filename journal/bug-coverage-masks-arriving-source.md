@@ -1,6 +1,6 @@
 # `coverage --counts` did not list a source that arrived during the counts
 
-- **Found by:** an independent tester of the cleaning of those counts, which caused it.
+- **Found by:** an independent check of the cleaning of those counts, which caused it.
 - **Symptom:** 60 cps from second 200 of 600 gave no possible source.
 - **Cause:** A calibration masks raised periods, and the search for peaks used the masked means.
 - **Fix:** The search uses the means of all counts, and the coverage uses the masked ones.

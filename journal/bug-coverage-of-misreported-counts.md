@@ -1,6 +1,6 @@
 # `coverage --counts` averaged misreported counts
 
-Found by an independent tester of the operator's tools.
+Found by an independent check of the operator's tools.
 
 ## How it showed
 

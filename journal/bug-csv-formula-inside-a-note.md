@@ -1,6 +1,6 @@
 # A later part of a CSV value could start a formula
 
-- **Found by:** an independent tester, as a lead. Shown on a cluster, whose export was parsed with `;` as the delimiter. No spreadsheet was run.
+- **Found by:** an independent check, as a suspicion. Shown on a cluster, whose export was parsed with `;` as the delimiter. No spreadsheet was run.
 - **Symptom:** A note with `;=1+1`, or with a second line `@x`, gave a cell that starts with `=` or `@`.
 - **Cause:** Only the start of a value was escaped. With another delimiter than the comma, the value's opening quote is inside a cell, so it protects nothing.
 - **Fix:** An apostrophe also precedes a formula after a line break, `;` or tab, and any spaces or quotes there.

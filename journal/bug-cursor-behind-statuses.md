@@ -1,6 +1,6 @@
 # A restarted desk's `X-Cursor` was behind its statuses
 
-- **Found by:** an independent tester of the clients, from the code.
+- **Found by:** an independent check of the clients, from the code.
 - **Symptom:** A desk that had restarted without its newest decisions served statuses at the published sequences. With the cursor
   of that answer, another desk served older sequences instead of 503.
 - **Cause:** The header had the position of the database, not that of `published.bin`.

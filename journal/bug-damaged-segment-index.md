@@ -1,6 +1,6 @@
 # One bit of an index hid acknowledged readings
 
-Found by a second independent tester of the core.
+Found by a second independent check of the core.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A dead desk blocks a recovery
 
-**Found by** the design of the witness recovery, and shown on real processes by the independent tester of the client record.
+**Found by** the design of the witness recovery, and shown on real processes by the independent check of the client record.
 
 **Symptom.** One node is dead, a second restarts and a desk is down. The region reads `no_quorum` until the node or the desk returns,
 and `resume` is refused.

@@ -1,6 +1,6 @@
 # A delayed first beacon confirms a slow clock
 
-**Found by** the independent tester of the core.
+**Found by** the independent check of the core.
 
 **Symptom.** All detectors restart with wrong clocks while 30% of the frames are held back by up to 2 s. 18 readings are stamped over 2 s off.
 In the simulation, 2 of 600 detectors stamp 2 and 6 readings 3 s early, and 3 of 600 in release 2287582. All of them have a clock that is 2.8 to

@@ -1,6 +1,6 @@
 # An alarm keeps a departed source's estimate, but cites later readings (open)
 
-- **Found by:** an independent tester of the operator's tools, in one data set.
+- **Found by:** an independent check of the operator's tools, in one data set.
 - **Symptom:** 40 cps stood for 100 s, 28 m beyond the site's edge, and left as a stack beside it did. The incident was still in alarm 1,030 s later.
   Its alarms gave 30 cps and a statistic of 0 for readings from after the departure, and `audit` disputed them.
 - **Cause:** The model still subtracted the stack's 7 cps, so the restored counts looked like the same source 40 m farther out. That sustained
@@ -11,6 +11,6 @@
   Of 60 sources of 4 to 12 cps that parked at a stack (seeds from 3680500), 27 were tested, and none was ended.
 - **Not reached by it:** The remaining site's track stands again 6 s after its move, as a weaker source. The same test on standing tracks gave it only 2 to 9 nats
   a page. It was not kept: repeated for hours, it could end a real source that a stack cancels.
-- **Undone:** An independent tester of the fix got `clear` over a source that parked in a stack's shadow and weakened from 14 to 5.7 cps. The test had no
-  weaker source as a rival. Adding such rivals repaired 2 of the tester's 3 sites. See [bug-parked-weakened-source-ends.md](bug-parked-weakened-source-ends.md).
+- **Undone:** An independent check of the fix got `clear` over a source that parked in a stack's shadow and weakened from 14 to 5.7 cps. The test had no
+  weaker source as a rival. Adding such rivals repaired 2 of the check's 3 sites. See [bug-parked-weakened-source-ends.md](bug-parked-weakened-source-ends.md).
 - **Test:** `tests/engine/test_departure_with_stack.py`, expected to fail.

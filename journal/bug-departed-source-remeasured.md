@@ -1,6 +1,6 @@
 # A source that left beside a strong one stayed in alarm
 
-**Found by** an independent tester of the core: 20 cps left a position 90 m from 5,000 cps, and stayed listed on 5 of 12 seeds.
+**Found by** an independent check of the core: 20 cps left a position 90 m from 5,000 cps, and stayed listed on 5 of 12 seeds.
 
 **Cause.** The strong source makes the faint one's share uncertain, so a weakening led an end by 3 to 5 nats. No fit found a remnant, and a new
 change absorbed the drop.

@@ -1,6 +1,6 @@
 # An old stack's departure reopened an ended incident
 
-**Found by** an independent tester of the engine, with `replay`. It was a regression of [the remnant test](bug-remnant-beside-strong-source.md), never released.
+**Found by** an independent check of the engine, with `replay`. It was a regression of [the remnant test](bug-remnant-beside-strong-source.md), never released.
 
 **How it showed.** A source came and left beside a standing one, and a stack that had stood there in the calibration left too. The id reopened at about
 3 cps on 17 of 24 sites in a declared yard. One site on open ground got two ids at that position.
@@ -12,7 +12,7 @@ it becomes open cells, and so an `unverified` item. Only the newest track at a p
 
 | Sites | First version | Now |
 |---|---|---|
-| False alarm, the tester's 24 yards | 17 | 1, as without the remnant test |
+| False alarm, the check's 24 yards | 17 | 1, as without the remnant test |
 | False alarm, 20 fresh yards | not run | 0 |
 | False alarm, 16 fresh sites on open ground | not run | 3, as without the remnant test |
 | Real remnant of 5 to 50 cps listed at the end, 20 fresh sites | not run | 14 |

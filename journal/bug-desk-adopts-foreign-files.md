@@ -1,6 +1,6 @@
 # A desk adopted the files that another site had left
 
-**Found by** a review, as a lead about `published.bin`. The other two files were found by looking for the same mistake.
+**Found by** a review, as a suspicion about `published.bin`. The other two files were found by looking for the same mistake.
 
 **How it showed.** A desk refuses another site's `desk.sqlite`, and the operator deletes only that file. The desk then took the other
 site's sequences as published. It also imported that site's operator records, logins and known sources among them, from

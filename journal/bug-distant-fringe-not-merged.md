@@ -1,6 +1,6 @@
 # An alarm three borders from a very strong source was never merged (partly fixed)
 
-**Found by** the developer of [the relayed reports](fringe-attribution.md), as a limit of their design.
+**Found by** the work on [the relayed reports](fringe-attribution.md), as a limit of their design.
 
 **How it showed.** Four regions of 234 m form a row. A source of 100,000 cps arrives in the first while the third has no readings for 120 s.
 On 2 of 4 sites the fourth alarms on the fringe, and ends that incident as `handed_over` after 163 s. The desk then shows a second incident,

@@ -1,6 +1,6 @@
 # The engine added empty disturbances without end
 
-**Found by** the independent tester of the engine.
+**Found by** the independent check of the engine.
 
 **How it showed.** From 41,743 s of one slowly growing source on, each site second added 12 changes and took
 longer than the last. `replay` had not ended after 9 CPU-minutes. There was no exception, so no `scoring_fault`.

@@ -1,6 +1,6 @@
 # Unsent text passed to the next person
 
-Found by an independent tester of the console.
+Found by an independent check of the console.
 
 ## How it showed
 

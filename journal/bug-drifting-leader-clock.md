@@ -1,6 +1,6 @@
 # One drifting clock shifts its region
 
-**Found by** the independent tester of the core. The simulation's drifts stopped at 0.4%, just under the slew limit.
+**Found by** the independent check of the core. The simulation's drifts stopped at 0.4%, just under the slew limit.
 
 **Symptom.** The leader's clocks gain 2%. Stamps are up to 8 s off, the halo is dropped, and the right clocks are flagged.
 

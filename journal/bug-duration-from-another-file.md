@@ -1,6 +1,6 @@
 # Rows without a measuring time took the median of other files
 
-Found by the independent tester of files.
+Found by the independent check of files.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # `export` and `audit` mishandled an earlier plan
 
-- **Found by:** an independent tester of the operator's tools.
+- **Found by:** an independent check of the operator's tools.
 - **Symptom:** With a plan from before a new district, `export` omitted its readings and its alarm. With one from before a split,
   it raised IndexError, as did `audit` with one from before a move.
 - **Cause:** Only the slots of the plan's own regions were checked, and only by `export`.

@@ -1,6 +1,6 @@
 # An edit of a known source undid a colleague's
 
-**Found by** an independent tester of the console, in Chromium (U13).
+**Found by** an independent check of the console, in Chromium.
 
 **How it showed.** He changed the expiry and position; she, in a form that was already open, the strength. The question
 showed nothing that he had changed, and her save undid it.

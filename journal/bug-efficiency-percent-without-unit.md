@@ -1,6 +1,6 @@
 # Percentages without their unit were read as efficiency factors
 
-Found by an independent tester of the operator's tools.
+Found by an independent check of the operator's tools.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # An election deadlock with every node up
 
-**Found by** the simulation (seed 2006859), and shown on real processes by the independent tester of the client record.
+**Found by** the simulation (seed 2006859), and shown on real processes by the independent check of the client record.
 
 **Symptom.** All three nodes run, one holds every committed entry, and the region stays at `log_gap` with no awaited node.
 

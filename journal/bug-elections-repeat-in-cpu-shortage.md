@@ -1,6 +1,6 @@
 # Elections repeat while the nodes lack CPU
 
-**Found by** the independent tester of the client record, as a lead: overloaded nodes never regained a quorum after an outage. The fixer of the
+**Found by** the independent check of the client record, as a suspicion: overloaded nodes never regained a quorum after an outage. The work on the
 region package reproduced it on the virtual clock, by pausing a node for a fixed time per fit of the engine. A real fit takes up to 30 ms.
 
 **How it showed.** 49 detectors, a 300 cps source, and all nodes down for 60 s. In the following 600 s (seeds 3670600 and 3670601):

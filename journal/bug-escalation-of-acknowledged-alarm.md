@@ -1,7 +1,7 @@
 # A restarted desk escalated an acknowledged alarm
 
-**Found by** a second independent tester of the clients, and with a restored backup a second independent
-tester of the operator's tools.
+**Found by** a second independent check of the clients, and with a restored backup a second independent
+check of the operator's tools.
 
 **How it showed.** A desk that was down during an acknowledgement paged UNACKNOWLEDGED at its start, and
 never corrected that.

@@ -1,6 +1,6 @@
 # A lagging desk sent no status to a reader that was ahead
 
-**Found by** a second independent tester of the clients.
+**Found by** a second independent check of the clients.
 
 **How it showed.** A reader moved to a cut-off desk that lacked one decision. It got only heartbeats, so
 its last status stayed `clear`.

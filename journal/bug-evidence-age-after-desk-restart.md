@@ -1,6 +1,6 @@
 # A restarted desk understated the evidence age
 
-**Found by** the independent tester of the clients.
+**Found by** the independent check of the clients.
 
 **How it showed.** It gave 68 s for a true 325 s while the nodes were down.
 

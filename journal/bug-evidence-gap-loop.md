@@ -1,6 +1,6 @@
 # A long alarm started an endless `evidence_gap` loop, and crashed leaders above 16 kB
 
-Found by the independent tester of the core, the design reviewer and the independent tester of the client
+Found by the independent check of the core, the design review and the independent check of the client
 record.
 
 ## How it showed

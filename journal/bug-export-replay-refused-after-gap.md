@@ -1,6 +1,6 @@
 # The replay of an export was refused after a long gap
 
-**Found by** a second independent tester of the operator's tools.
+**Found by** a second independent check of the operator's tools.
 
 **How it showed.** A pilot was off for 4 days. The `replay` command that `export` printed exited 2 with
 "correct the timestamp, or import each period separately".

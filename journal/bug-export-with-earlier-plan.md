@@ -1,6 +1,6 @@
 # `export` with an earlier plan omitted readings
 
-Found by an independent tester of the operator's tools.
+Found by an independent check of the operator's tools.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Failed replicas accumulate while a disk is full
 
-**Found by** the independent tester of the core, from the code.
+**Found by** the independent check of the core, from the code.
 
 **Cause.** A node with a failing disk builds all its replicas anew every 5 s. A replica is a reference cycle that holds large
 arrays, and the process collects its oldest generation only after tens of millions of allocations.

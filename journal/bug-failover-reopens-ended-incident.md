@@ -1,6 +1,6 @@
 # A change of leader reopened an ended incident
 
-**Found by** the tester of the core.
+**Found by** the check of the core.
 
 **How it showed.** A source visited once during a detector outage and once just after it. Both visits were listed under one id, the
 earlier one last, and the operator closed the incident. A later change of leader alarmed on the earlier visit again.

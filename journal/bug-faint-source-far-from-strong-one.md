@@ -2,7 +2,7 @@
 
 **Now.** [The scene](scene-fit.md) replaced the modules named below, and the tests that were expected to fail pass.
 
-- **Found by:** an independent tester of the engine's fixes.
+- **Found by:** an independent check of the engine's fixes.
 - **Symptom:** 5 cps arrives in the same second as 5,000 cps. `replay` does not list it in 1,000 s, on 2 of 3 seeds. Alone it alarms in 21 s.
 - **Cause:** In a traced copy of that site, the strong source adds 17 to 53 cps to the four nearest detectors, and the faint one at most about 4.
   With the least scatter that the fringe's fit allows, 8%, the highest residual levels off at 2 standard deviations, and 3 are needed for a test.

@@ -2,7 +2,7 @@
 
 **Now.** [The scene](scene-fit.md) replaced the modules named below, and the tests that were expected to fail pass.
 
-**Found by** the developer, in a control sweep of [another fix](bug-close-sources-share-incident.md).
+**Found** in a control sweep of [another fix](bug-close-sources-share-incident.md).
 
 **How it showed.** A source arrives, and elsewhere counters step up within a minute, or an obstruction leaves within 10 s. With showers as the
 fourth case, 33 of 80 sites (seeds from 3573000) got a second incident.

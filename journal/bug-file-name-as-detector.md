@@ -1,6 +1,6 @@
 # A file's name was taken for the detector, against its directory
 
-Found by the independent tester of files, as a lead.
+Found by the independent check of files, as a suspicion.
 
 ## How it showed
 

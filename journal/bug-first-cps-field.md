@@ -1,6 +1,6 @@
 # The first of two fields labelled CPS was archived
 
-Found by the independent tester of files.
+Found by the independent check of files.
 
 ## How it showed
 

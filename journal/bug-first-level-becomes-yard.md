@@ -1,6 +1,6 @@
 # The error of a detector's first level turns open ground into a yard
 
-**Found by** an independent tester of the core. The release has it too.
+**Found by** an independent check of the core. The release has it too.
 
 **How it showed.** Without a calibration, 12 of 36 target sources had no alarm in 90 s, and `covered_fraction` fell as low as 0.01, under `clear`.
 Detectors that joined after the calibration did the same, above all if a source passed them in their first minute.
@@ -18,7 +18,7 @@ Detectors that joined after the calibration did the same, above all if a source 
    against it is no obstruction. Moved and replaced detectors take the same path. The state has the new field `pending_exposures_s`.
 3. The first level weights each bin as the smoother does, so a slot learns after a tracked source has passed.
 4. A region's first 3 minutes have no tracks. A bin that is far above the newest one is dropped, with its neighbors in space and time.
-   That needs the last three bins to be normal. Without this condition a tester's truck, which shaded the last bin, gave 7 false alarms in 12.
+   That needs the last three bins to be normal. Without this condition a check's truck, which shaded the last bin, gave 7 false alarms in 12.
 5. A checkpoint of the release that has obstruction sites, but no accepted obstruction, loses the sites that end within a day, and its REFERENCE
    is provisional again.
 
@@ -37,7 +37,7 @@ On 12 seeds each, `yard`, `stacks` and `container` have the same failures as bef
 A checkpoint cannot tell a false site from a real one. An undeclared yard without a standing, accepted obstruction at the upgrade loses its margin
 until the next one is seen.
 
-**Regression.** Two testers found that a stack which arrived within the first readings now alarmed as it left: 8 of 19 cases, against none.
+**Regression.** Two checks found that a stack which arrived within the first readings now alarmed as it left: 8 of 19 cases, against none.
 `measure_open_ratios` makes the rate before a significant drop the final REFERENCE. That fixed 4 of the 5 cases that they named.
 A drop of about 10% after a joining detector's first 50 s still alarms as it ends (4 of 8, against none), because it is within the error of that level.
 A 5-sigma test of later rates against the first level fixed none of those, and gave false sites again. Missed sources are worse, so the fix stays.

@@ -1,6 +1,6 @@
 # A region reported the flank of its neighbor's past source (open)
 
-- **Found by:** `chaos` seeds 8201 to 8203, at af32419 (K35).
+- **Found by:** `chaos` seeds 8201 to 8203, at af32419.
 - **Symptom:** After a backfill, the flank was a source of its own, 89 m from the true one.
 - **Cause:** That backfill had no halo readings.
 - **State:** Reproduced once, offline. On 12 sites (seeds from 5130000), 20 to 300 cps stood for 100 s, 20 to 90 m beyond a border, and only the region's own readings were backfilled.

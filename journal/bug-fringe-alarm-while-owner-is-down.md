@@ -16,7 +16,7 @@ Seed 3640013 is alike: 3.8 cps for 78 s, 250 m from a hotspot of 900 cps whose r
 Of 120 fresh `simultaneous` runs (from 3691000), two more got a second id, and one (3691622) lost a plain source under `clear`. None of 50 fresh
 `hotspot` runs had a ghost, with or without it. It was not kept.
 
-Seed 2000139 is no fringe, but a false alarm in a shower (K26). It alarms 172 s before its hotspot arrives, at the front of a first shower, with 21.0 nats against a threshold of 20.8.
+Seed 2000139 is no fringe, but a false alarm in a shower. It alarms 172 s before its hotspot arrives, at the front of a first shower, with 21.0 nats against a threshold of 20.8.
 The field is still dry then, so 1 nat more in rain changes nothing. With 1 nat more in dry weather the seed passes, but every alarm is later: of 100 target
 sources (from 3692000), 98 instead of 99 alarmed within 90 s, at a median of 28 s instead of 26.5. That moves the budget for one seed, and was not kept.
 

@@ -1,6 +1,6 @@
 # Two parked sources shared one frozen, moving incident between them
 
-**Found by** an independent tester of the operator's tools, with `replay`: 17 of 110 pairs that parked 40 s and 136 m apart. The release has it too.
+**Found by** an independent check of the operator's tools, with `replay`: 17 of 110 pairs that parked 40 s and 136 m apart. The release has it too.
 
 **Cause.** A course is one source's path. A second source's counts pulled it between both, at up to five times the strength, and the passages of that
 course hid the second step from the background model. No fit agreed with the course, and a track settled only with a new estimate.
@@ -17,7 +17,7 @@ them as a sum of sources, and each gets a standing track. A course that rests fo
 **What failed.** A shower that begins under the passages is not in the rain field. Its peaks became four ghosts at 1 of 80 sites, and an allowance
 in proportion to the field changed nothing. A fixed 3% of the background left one ghost, and 10% lost a source; it is 5%.
 
-An independent tester of the engine found that the first version split a shielded source in two. The sum now has the rivals and the overloaded counters of
+An independent check of the engine found that the first version split a shielded source in two. The sum now has the rivals and the overloaded counters of
 simultaneous sources, and each certain source must also beat one shielded source between it and its stronger neighbor.
 
 **Result.** Of 100 fresh pairs (seeds from 3518000), none has an unlisted source; 17 had. One keeps a third incident where it entered the site, as before.

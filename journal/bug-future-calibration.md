@@ -1,6 +1,6 @@
 # A calibration that ended in the future blinded its region
 
-Found by the design reviewer and the independent tester of files.
+Found by the design review and the independent check of files.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Sources that grew together or under a stack were missed or misstated (partly fixed)
 
-**Found by** the independent tester of the engine, with `replay`.
+**Found by** the independent check of the engine, with `replay`.
 
 **How it showed.** Three sources that grew to 15 cps raised no alarm on 2 of 6 sites. Two at 60 m got one wrong estimate, or none, on 6 of 6.
 One of 14 cps under a stack was missed or listed at 3 to 4 cps.

@@ -1,6 +1,6 @@
 # A source that grew or decayed without a step was missed, cleared or misestimated
 
-**Found by** the independent tester of the engine, with `replay`.
+**Found by** the independent check of the engine, with `replay`.
 
 **How it showed.** 0 to 20 cps in 8 hours raised no alarm on 11 of 12 sites, and its detectors were quarantined. 0 to 14 cps in two days
 was `clear` for 99% of the time. A source that grew from 5 to 40 cps after its alarm stayed listed at 5. One that decayed stayed in alarm after its removal.

@@ -1,6 +1,6 @@
 # Counters that dropped together in the calibration learned their low level
 
-**Found by** the fixer of the classifier, when an existing test failed after the fix of `bug-source-on-low-background.md`.
+**Found by** the work on the classifier, when an existing test failed after the fix of `bug-source-on-low-background.md`.
 
 **How it showed.** Twenty adjacent counters dropped to 45% after 5 of 15 minutes of calibration. Five of them kept no reading,
 learned the low rate afterwards, and alarmed as they recovered: 2 of 40 sites at 2287582. On others a ship had explained them.

@@ -1,6 +1,6 @@
 # An unquoted `1,523` was read as 1 if the last column was empty
 
-Found by an independent tester of the operator's tools, as a lead.
+Found by an independent check of the operator's tools, as a suspicion.
 
 ## How it showed
 
@@ -30,7 +30,7 @@ cell repeats as thousands do. This also refuses a valid site whose rows all look
 - Requiring no number at all: `d0,512,HIGH,` was again skipped under a header without a trailing delimiter. The test's header was
   changed along with that attempt, which hid it; the test now has both headers.
 
-Independent testers and a second reader showed the last five.
+Independent checks and a second reading showed the last five.
 
 ## Test
 

@@ -1,6 +1,6 @@
 # A half-silent region was never unwatched
 
-**Found by** the independent tester of the clients.
+**Found by** the independent check of the clients.
 
 **How it showed.** With 75% of its detectors silent, a region with the reason `neighbor_source` stayed
 watched.

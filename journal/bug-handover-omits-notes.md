@@ -1,6 +1,6 @@
 # The handover omitted notes and a quarantined detector
 
-**Found by** an independent tester of the console, in Chromium (U15).
+**Found by** an independent check of the console, in Chromium.
 
 **How it showed.** A note from before a Threat was missing, and so was a detector whose item was closed while it was
 still quarantined.

@@ -1,6 +1,6 @@
 # The handover omitted records that no longer stand
 
-**Found by** a review, as a lead; shown in Chromium.
+**Found by** a review, as a suspicion; shown in Chromium.
 
 **How it showed.** A Threat with the text "Police have closed gate 3" was replaced by Innocent, and the source then stepped up.
 The handover showed a sounding alarm with no record at all. `GET /api/handover` had both.

@@ -1,6 +1,6 @@
 # Healthy loggers lost rows, and were listed as silent
 
-Found by the independent tester of files.
+Found by the independent check of files.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A high detector alarmed when a source arrived elsewhere
 
-Found by the independent tester of clients.
+Found by the independent check of clients.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # An incident's history showed another incident's acceptance
 
-**Found by** the tester of the console.
+**Found by** the check of the console.
 
 **How it showed.** With two incidents in a region, one's acceptance and revocation appeared in the other's
 report, beside its figures. The accepted source, which was still there, read "No longer seen".

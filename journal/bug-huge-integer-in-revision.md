@@ -1,6 +1,6 @@
 # A huge integer in a revision gave HTTP 500
 
-**Found by** the independent tester of the clients.
+**Found by** the independent check of the clients.
 
 **How it showed.** An action with a hand-made `revision` got a plain-text 500. Nothing was stored.
 

@@ -1,6 +1,6 @@
 # A desk with a hung disk showed no alarm and no fault
 
-**Found by** a second independent tester of the clients.
+**Found by** a second independent check of the clients.
 
 **How it showed.** With fsync blocked, a desk had no incident, outage or problem 150 s after its peer's
 alarm.

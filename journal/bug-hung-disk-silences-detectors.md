@@ -1,6 +1,6 @@
 # A hung disk silences a third of a region's detectors
 
-**Found by** the independent tester of the core.
+**Found by** the independent check of the core.
 
 **Symptom.** `fsync` never returns on one node. Its detectors stay with it. After 30 minutes it holds 60,000 readings and
 drops all new ones, so a third of the region is silent and a source there raises no alarm.

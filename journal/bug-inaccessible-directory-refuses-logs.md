@@ -1,6 +1,6 @@
 # One inaccessible directory refused all logs
 
-Found by a second reader of the fix for linked directories.
+Found by a second reading of the fix for linked directories.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # An incident's counts were absent at a moved detector
 
-- **Found by:** an independent tester of the clients.
+- **Found by:** an independent check of the clients.
 - **Symptom:** After a plan revision, `/api/incidents/{id}/counts` gave only -1 for a detector that had been
   moved since the incident.
 - **Cause:** The request selected the current plan's slots, and the readings are stored under the retired

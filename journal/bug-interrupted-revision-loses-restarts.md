@@ -1,6 +1,6 @@
 # An interrupted revision lost its list of restarts
 
-**Found by** a second independent tester of the operator's tools.
+**Found by** a second independent check of the operator's tools.
 
 **How it showed.** After Ctrl-C during the calibration, the rerun exited 0 and listed no restart, although no
 process had the new district.
@@ -10,7 +10,7 @@ process had the new district.
 **Fix.** The list is stored in `pending.restarts` before the first write, merged into the next run's, and
 removed once it is printed.
 
-**What failed.** Calibrating first, as the tester proposed, was not taken: an interruption among the plan files
+**What failed.** Calibrating first, as the check proposed, was not taken: an interruption among the plan files
 would still lose a part of the list.
 
 **Cost.** One more synchronous write in a revision.

@@ -1,6 +1,6 @@
 # The rerun of an interrupted split divided the region again
 
-Found by the independent tester of the operator's tools.
+Found by the independent check of the operator's tools.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A change of the logging interval by half or less was not noticed
 
-Found by the independent tester of files.
+Found by the independent check of files.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Three sources stayed quiet under a `source_count` of 2
 
-Found by an independent tester of the clients. The release has it too.
+Found by an independent check of the clients. The release has it too.
 
 ## How it showed
 
@@ -13,7 +13,7 @@ Incidents and further rises were each compared with the count, but never added.
 ## Fix
 
 `_test_count` counts both, over all incidents in the area. A rise that shares its onset with another rise or incident counts once.
-An independent tester showed that a visitor who parked twice then counted twice, so a rise ends when the strength falls back.
+An independent check showed that a visitor who parked twice then counted twice, so a rise ends when the strength falls back.
 
 ## Test
 

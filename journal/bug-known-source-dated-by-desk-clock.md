@@ -1,6 +1,6 @@
 # Known sources began and ended by a desk's clock
 
-Found by independent testers of recovery and of the clients.
+Found by independent checks of recovery and of the clients.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A further source beside a known one was silent
 
-**Found by** the independent tester of the clients.
+**Found by** the independent check of the clients.
 
 **How it showed.** 60 cps arrived 10 m from 100 cps that were registered as one source of up to 200 cps. The region published
 the rise, and the incident stayed `explained`.

@@ -1,6 +1,6 @@
 # A known source quieted a visit from before its hours
 
-Found by the independent tester of the clients.
+Found by the independent check of the clients.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A count with its own label was dropped beside a text line
 
-- **Found by:** the independent tester of [the fix for status numbers](bug-status-number-replaces-count.md), which caused it. It was never released.
+- **Found by:** the independent check of [the fix for status numbers](bug-status-number-replaces-count.md), which caused it. It was never released.
 - **Symptom:** With `ALARM CPS: 910` among `CPS: 31` lines, and then `Battery 3.9 V`, 7 of 8 high counts were not archived.
 - **Cause:** The deferred count and the text were both NO_READING, and the first of them was removed.
 - **Fix:** Text is removed first. A deferred count that keeps its second is dated as any other count.

@@ -1,6 +1,6 @@
 # A console ignored all news of an incident while its desk lagged
 
-Found by an independent tester of the clients. The release has it too.
+Found by an independent check of the clients. The release has it too.
 
 ## How it showed
 
@@ -17,7 +17,7 @@ It keeps the estimate, and takes the responses, `is_unwatched` and the evidence 
 incident quieter than it was when the lag began, since it may lack the decision that made it sound.
 A new threat always shows.
 
-An independent tester showed that the first version also took the desk's banner, with its older estimate, when no response had
+An independent check showed that the first version also took the desk's banner, with its older estimate, when no response had
 changed. Now the banner has the desk's wording only after a new response.
 
 ## Test

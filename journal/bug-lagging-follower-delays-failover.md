@@ -1,6 +1,6 @@
 # A failover waits for a follower that has just returned (a limit of Raft on this radio)
 
-**Found by** the independent tester of the core, as a lead: no reading was acknowledged for 22 and 24 s after a leader's kill, where 8 s are promised.
+**Found by** the independent check of the core, as a suspicion: no reading was acknowledged for 22 and 24 s after a leader's kill, where 8 s are promised.
 Another node had been killed 63 s earlier.
 
 **Cause.** The two survivors are the only majority, and one still lacks the entries of its downtime. It gains about one entry a second on its leader.

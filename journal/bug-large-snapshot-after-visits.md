@@ -1,12 +1,12 @@
 # An empty disk needed 10 minutes to catch up after many recent sources
 
-**Found by** an independent tester of the core: 605 s after 45 visits in 15 minutes, where 300 s are promised.
+**Found by** an independent check of the core: 605 s after 45 visits in 15 minutes, where 300 s are promised.
 
 **Cause.** The snapshot held each track's and change's arrays unrounded, at 0.5 to 1.3 kB each. A follower gains
 about 90 B/s on its leader.
 
 **Fix.** The compact state rounds those arrays to the step of the prior's own excess, which makes most far slots 0.
-The format and the full checkpoint are unchanged. The tester's case now takes 215 s.
+The format and the full checkpoint are unchanged. The check's case now takes 215 s.
 
 | State | Before | After |
 |---|---|---|

@@ -1,6 +1,6 @@
 # An empty disk catches up slowly after repeated outages
 
-**Found by** an independent tester of the core: snapshots of 8 to 23 kB, and 169 to 388 s on overloaded cores, where 300 s are promised.
+**Found by** an independent check of the core: snapshots of 8 to 23 kB, and 169 to 388 s on overloaded cores, where 300 s are promised.
 
 **Cause.** The snapshot holds the ledger, in which each awaited interval takes 5 B. The backfill also competes for the link.
 On the virtual clock, with three sources:

@@ -1,6 +1,6 @@
 # Late readings were tested without their neighbors' readings
 
-Found by the independent tester of the core.
+Found by the independent check of the core.
 
 ## How it showed
 

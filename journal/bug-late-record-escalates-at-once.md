@@ -1,6 +1,6 @@
 # A late record from a cut-off desk escalated at once
 
-**Found by** the design of the operator records (K42).
+**Found by** the design of the operator records.
 
 **How it showed.** A Threat that was recorded an hour earlier at a cut-off desk made a quiet incident escalate on
 arrival, before it had sounded.

@@ -1,6 +1,6 @@
 # The review of a backfill blocked a replica for longer than the election timeout
 
-**Found by** an independent tester of the core: a region lost its quorum again and again in a backfill with nine sources.
+**Found by** an independent check of the core: a region lost its quorum again and again in a backfill with nine sources.
 A simulated cluster with the same 300 s cut showed calls of up to 3.9 s on a follower, where the timeout is 3 s.
 
 **Cause.** A review took up to 11 pages whatever they held, and took them again at each late reading. A page with a source

@@ -1,6 +1,6 @@
 # A strong source got a second id after another arrived
 
-**Found by** the developer, in a control sweep (1 of 18 sites). 1d007f2 has it too.
+**Found** in a control sweep (1 of 18 sites). 1d007f2 has it too.
 
 **How it showed.** 88 cps arrived 160 m from 338 cps, 250 s after them. A third incident then opened beside the first source, moved onto it, and stayed.
 

@@ -1,6 +1,6 @@
 # Health reports a link above its rate
 
-**Found by** the independent tester of the core.
+**Found by** the independent check of the core.
 
 **Symptom.** `busiest_link_bytes_per_s` was 223 on links of 200 B/s.
 

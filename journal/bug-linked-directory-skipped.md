@@ -1,6 +1,6 @@
 # A linked directory of logs was neither read nor listed
 
-Found by the independent tester of files.
+Found by the independent check of files.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A node's death silences the end of a fence
 
-**Found by** the independent tester of the core.
+**Found by** the independent check of the core.
 
 **Symptom.** On a 2 km fence of 50 x 2 detectors at 5% to 10% loss, 18 to 30 detectors stay silent after an end node dies. Release
 2287582 had 0 to 10. The simulation shows it in both: the end-to-end tags made an existing overload more frequent.
@@ -21,7 +21,7 @@
 
 No message changes, so earlier firmware can share the mesh.
 
-**Result.** The tester's script has no silent detector at 5% or 10% loss, and alarms in 16 to 32 s, not up to 103 s. The table gives
+**Result.** The check's script has no silent detector at 5% or 10% loss, and alarms in 16 to 32 s, not up to 103 s. The table gives
 the mean number of silent detectors, and the share of readings over 15 s late, from 60 s to about 4 minutes after the death. Each cell
 has 4 simulated sites that were not used for the fix. The 10% channel also duplicates and reorders 5% each.
 

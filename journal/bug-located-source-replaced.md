@@ -1,6 +1,6 @@
 # A located source was replaced by one of 7,000 cps, 400 m away
 
-**Found by** the independent tester of the engine, and by the campaigns (`hotspot` 2000139, `false-clear` 2000019 and 2000873).
+**Found by** the independent check of the engine, and by the campaigns (`hotspot` 2000139, `false-clear` 2000019 and 2000873).
 
 **How it showed.** An incident moved 300 to 400 m off the site, with a statistic of 0, for seconds to hours: for 4 of about 860
 single sources, for a tenth of those that arrived in threes, and in rain.

@@ -1,6 +1,6 @@
 # Some locations are over 25 m off, or outside their 95% circle (open)
 
-- **Found by:** `gammamesh evaluate dry` and `irss` (K36), and an independent tester of the console.
+- **Found by:** `gammamesh evaluate dry` and `irss`, and an independent check of the console.
 - **Symptom:** 1.2% of alarms on `grid` and 2.8% on `harbor` were over 25 m off. The outdoor IRSS runs were within 15 m for 25 to 59% of the time.
   The replay's 95% circle missed the truth in 4 of 31 `source` replays with 100 detectors: by 18 m against 5.5 m (seed 4, 5,400 s), and 32 m against
   9.3 m (seed 13, 2,700 s). A source that passes within one 60 s row is one vague position.

@@ -1,6 +1,6 @@
 # Lost signals hid a live alarm, and off-view markers hid each other
 
-**Found by** an independent tester of the console, in Chromium (U7).
+**Found by** an independent check of the console, in Chromium.
 
 **How it showed.** With two acknowledged lost incidents and a weaker acknowledged alarm, the banner was amber. Four
 alarms beyond one corner of the map had their markers on one spot.

@@ -1,10 +1,10 @@
 # After a resume, a threat was a threat on one desk only
 
-**Found by** the independent tester of resume and clocks.
+**Found by** the independent check of resume and clocks.
 
 **How it showed.** One desk was down while a source alarmed and was recorded as `threat`. A resume lost those
 decisions, and the source got a new id. That desk held the record but listed no disposition, and its notices
-followed the other's `threat`. The tester also saw the new id open silently under the lost one's all-clear.
+followed the other's `threat`. The check also saw the new id open silently under the lost one's all-clear.
 
 **Cause.** Only a desk that had seen the lost decisions knew that both ids were one source. Their presences
 touched, which passed for a handover between regions.

@@ -1,6 +1,6 @@
 # Counters that began to read low in an outage raised a false alarm in rain (partly fixed)
 
-**Found by** an independent tester of the core, in 3 of 3 live runs: counters at 0.3 times their rate around an outage of 200 s.
+**Found by** an independent check of the core, in 3 of 3 live runs: counters at 0.3 times their rate around an outage of 200 s.
 
 **Cause.** Low readings stayed in the fit, where they lowered a level, a rain response or the field. Normal readings were then a rise.
 

@@ -1,6 +1,6 @@
 # `clear` kept its old limit after a revision lowered the target
 
-**Found by** the independent tester of the operator's tools: `clear` at 7 cps stood under a target of 3.5.
+**Found by** the independent check of the operator's tools: `clear` at 7 cps stood under a target of 3.5.
 
 **Cause.** A checkpoint stores each limit up to the target as 0, and a changed limit published nothing.
 

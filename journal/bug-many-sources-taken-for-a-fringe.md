@@ -1,6 +1,6 @@
 # Many sources with one onset were taken for one source's fringe
 
-**Found by** the independent tester of the engine. `bug-simultaneous-sources-vetoed.md` left it open.
+**Found by** the independent check of the engine. `bug-simultaneous-sources-vetoed.md` left it open.
 
 **How it showed.** Nine sources of 20 cps were listed as one of 27,000 cps, 280 m off the site. Six of 5 cps could leave no alarm.
 

@@ -1,6 +1,6 @@
 # An escalated alarm fell silent when a further source arrived
 
-Found by an independent tester of the clients. The release has it too.
+Found by an independent check of the clients. The release has it too.
 
 ## How it showed
 
@@ -15,7 +15,7 @@ The test of `bug-merge-spreads-all-clear.md` renewed it in every decision.
 
 An estimate holds until the next one at the same position. The last one of a source that stands holds until its incident ends.
 One that a displacement or a merge follows holds until a minute before that. The first version gave it no duration, and an
-independent tester showed that the alarm still fell silent when two of the sources drove off together.
+independent check showed that the alarm still fell silent when two of the sources drove off together.
 
 ## Test
 

@@ -1,6 +1,6 @@
 # The all-clear of a moving source spread to the alarm that it joined
 
-**Found by** the independent tester of the clients.
+**Found by** the independent check of the clients.
 
 **How it showed.** A source that was recorded as innocent parked beside an escalated one. At the merge, AllClear was sent for both.
 

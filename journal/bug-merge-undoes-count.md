@@ -1,6 +1,6 @@
 # A merge silenced a second source beside a known one
 
-**Found by** the independent tester of the clients.
+**Found by** the independent check of the clients.
 
 **How it showed.** Two incidents sounded for "2 sources where ... has 1". The second parked beside the first, their ids merged, and
 the survivor was `explained`.

@@ -1,6 +1,6 @@
 # A merged id's all-clear was the last notice about a live threat
 
-**Found by** the independent tester who checked a record of requests against the promises.
+**Found by** an independent check of a record of requests against the promises.
 
 **How it showed.** While the receiver answered 503, a duplicate was recorded as false and merged into a threat. The
 merge was delivered first, and the AllClear 27 s later.

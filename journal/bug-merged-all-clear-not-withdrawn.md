@@ -1,6 +1,6 @@
 # The all-clear of a merged id was never withdrawn
 
-**Found by** the independent tester of resume and clocks.
+**Found by** the independent check of resume and clocks.
 
 **How it showed.** With `webhook_events = ["disposition"]`, an `innocent` incident grew tenfold under a new id.
 The desk sounded, and AllClear stayed the receiver's only notice.

@@ -1,6 +1,6 @@
 # An incident that had merged into an unheard region's id neither escalated nor took an action
 
-**Found by** the independent tester of the clients.
+**Found by** the independent check of the clients.
 
 **How it showed.** A desk was cut off from one region, into whose id a neighbor merged its incident. The
 alarm never escalated, an acknowledgement got 200 and changed nothing, and the present source read

@@ -1,6 +1,6 @@
 # A misdated removal of a calibration source opened an alarm at its empty position
 
-**Found by** an independent tester of the engine, in 2 of 96 removals. It was a regression of `bug-removed-calibration-source.md`.
+**Found by** an independent check of the engine, in 2 of 96 removals. It was a regression of `bug-removed-calibration-source.md`.
 
 **Cause.** A removal took its time from an accepted obstruction, or else the verified time. It matched no obstruction if the window held only
 a part of the drop, or if the field had absorbed it. The levels were then lowered too early, and the source's last minutes looked like an arrival.

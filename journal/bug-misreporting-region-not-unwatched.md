@@ -1,6 +1,6 @@
 # A region whose counters all sent 0 was not unwatched
 
-Found by the independent tester of clients.
+Found by the independent check of clients.
 
 ## How it showed
 
@@ -17,7 +17,7 @@ of that silence started anew when the nodes returned, and nothing held the outag
 Quarantined detectors count with the silent ones. Overloaded ones do not: their region is in alarm, and maintenance
 must not be sent there. An outage lasts while half of the detectors are silent.
 
-An independent tester found that a failover, which makes the health report stale, ended that outage for 21 s. The state
+An independent check found that a failover, which makes the health report stale, ended that outage for 21 s. The state
 is now unknown until the next report.
 
 ## Test

@@ -1,6 +1,6 @@
 # A strong moving source swamped the link, and its incident froze
 
-Found by the independent tester of the core.
+Found by the independent check of the core.
 
 ## How it showed
 

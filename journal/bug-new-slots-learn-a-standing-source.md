@@ -1,6 +1,6 @@
 # Detectors that were moved during an alarm kept its source as background
 
-**Found by** a second independent tester of the operator's tools.
+**Found by** a second independent check of the operator's tools.
 
 **How it showed.** 12 positions beside an 8 cps source in alarm were corrected. The source left, and an equal one
 raised no alarm in 600 s.

@@ -1,6 +1,6 @@
 # A new source took an id that two other regions had merged
 
-**Found by** an independent tester of the core, on a cluster. The desk then showed two sources, 320 m apart, as one incident.
+**Found by** an independent check of the core, on a cluster. The desk then showed two sources, 320 m apart, as one incident.
 
 **Cause.** Reports omit merged sources, so a third region took the vanished id for a lost source, and continued it.
 

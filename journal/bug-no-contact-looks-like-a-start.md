@@ -1,6 +1,6 @@
 # A desk without contact showed reports that never came
 
-**Found by** the browser tester.
+**Found by** the browser check.
 
 **How it showed.** It showed "gathering evidence", "0 of 2,000 silent" and a "last report". After a pause
 it blamed the nodes.

@@ -1,6 +1,6 @@
 # Node memory rises in steps
 
-**Found by** a city run, and by the independent tester of the client record: nodes of 100 replicas grew by 6.7 MiB a replica in
+**Found by** a city run, and by the independent check of the client record: nodes of 100 replicas grew by 6.7 MiB a replica in
 1,300 s, and no end was seen.
 
 **Finding.** No leak showed. Every run had ended while the replicas' windows were still filling.

@@ -1,6 +1,6 @@
 # "Not seen since" gave the time of the decision
 
-**Found by** an independent tester of the console, in Chromium (U20).
+**Found by** an independent check of the console, in Chromium.
 
 **How it showed.** For a faint source it was 62 s after the last evidence.
 

@@ -1,6 +1,6 @@
 # Numbers in a time column were read as seconds whatever they meant
 
-Found by the independent tester of files.
+Found by the independent check of files.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A UTC offset in minutes was read as hours and minutes
 
-Found by the independent tester of files.
+Found by the independent check of files.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Revoking an earlier release's acceptance of a border source opened further ids
 
-**Found by** an independent tester of the operator's tools.
+**Found by** an independent check of the operator's tools.
 
 **How it showed.** After an upgrade and a revocation, the neighbor opened its own id, with a notice, and the accepted one merged into it.
 

@@ -1,6 +1,6 @@
 # A backfill of over 30 minutes alarmed again on sources that had left
 
-- **Found by:** an independent tester of the core, on a live cluster.
+- **Found by:** an independent check of the core, on a live cluster.
 - **Symptom:** One detector was cut off for 2,500 s, while six sources 90 to 260 m from it alarmed and left. Its return gave four `past_source` alarms
   for the same seconds. Two reopened closed incidents, and two had new ids.
 - **Cause:** An ended track is kept for 1,800 s, but a detector keeps 7,200 readings. One late reading restores its whole page from the archive, and

@@ -1,6 +1,6 @@
 # A region that an earlier release split off cited its parent's readings
 
-**Found by** an independent tester of the operator's tools.
+**Found by** an independent check of the operator's tools.
 
 **How it showed.** Under 2287582 a source was accepted and its part split off. After the upgrade, the revocation's alarm cited 5,520
 readings, of which the region's archive lacked 4,140.

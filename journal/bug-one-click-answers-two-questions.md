@@ -1,6 +1,6 @@
 # One click answered two confirmations
 
-- **Found by:** an independent tester of the clients, from the code.
+- **Found by:** an independent check of the clients, from the code.
 - **Symptom:** The question after a registration's slow preview replaced an open one. Its buttons then also confirmed the first,
   which could be an all-clear.
 - **Cause:** Both used one dialog, and awaited its `close` event.

@@ -1,6 +1,6 @@
 # One request, repeated at the other desk, made two acceptances
 
-**Found by** the independent tester of the clients.
+**Found by** the independent check of the clients.
 
 **How it showed.** A cut-off desk answered 202, and the client repeated the request with its
 `Idempotency-Key` at the other desk. The region logged two acceptances, the desks kept different records

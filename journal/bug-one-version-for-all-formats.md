@@ -1,6 +1,6 @@
 # Three incompatible releases were all version 0.1.0
 
-Found by the project's review, and a second independent tester of the operator's tools.
+Found by the project's review, and a second independent check of the operator's tools.
 
 ## How it showed
 

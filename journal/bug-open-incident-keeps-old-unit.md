@@ -1,6 +1,6 @@
 # Open incidents kept their unit after `reference_distance_m` changed
 
-**Found by** a developer, while fixing the audit of alarms from before such a revision.
+**Found** while fixing the audit of alarms from before such a revision.
 
 **How it showed.** An incident whose estimate was final kept its number, beside new ones in another unit.
 

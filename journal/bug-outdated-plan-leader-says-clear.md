@@ -1,6 +1,6 @@
 # A node that had missed a revision led, and said `clear` over the added detectors
 
-**Found by** a second independent tester of the operator's tools.
+**Found by** a second independent check of the operator's tools.
 
 **How it showed.** A node had no power while 16 detectors were added. Once it led, a 6 cps source among them raised
 no alarm in 400 s, their readings were acknowledged, and nothing was flagged.

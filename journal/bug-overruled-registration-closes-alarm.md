@@ -1,6 +1,6 @@
 # An overruled registration closed an unanswered alarm
 
-- **Found by:** an independent tester of the clients.
+- **Found by:** an independent check of the clients.
 - **Symptom:** Cut-off desks recorded one incident as a threat, and as a recurring known source. A later visit escalated at the first.
   When they reconnected it closed, if it was in another region or the registration had expired.
 - **Cause:** The revocation was ordered only against the threat's own regions, and there only from its last decision on. An expired registration was not revoked.

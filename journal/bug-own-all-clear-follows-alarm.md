@@ -1,6 +1,6 @@
 # A lagging desk's own all-clear followed its peer's alarm
 
-**Found by** an independent tester of the clients.
+**Found by** an independent check of the clients.
 
 **How it showed.** Desk 0 lost its radio, the source tripled, and desk 1 escalated. An operator at desk 0 recorded Innocent.
 The receiver refused that notice once, so its retry, an AllClear, was the last.
@@ -8,7 +8,7 @@ The receiver refused that notice once, so its retry, an AllClear, was the last.
 **Cause.** An own all-clear was exempt from the hold for 5 minutes, even if the peer had reported newer decisions.
 
 **Fix.** Such a report ends the exemption, if it is about the incident's regions. The first version compared all regions, and an
-independent tester had an unrelated one hold an all-clear. The peer has the record, and sends the all-clear if it still covers the source.
+independent check had an unrelated one hold an all-clear. The peer has the record, and sends the all-clear if it still covers the source.
 
 **Cost.** If the region is down for both desks, and this one is behind, neither sends it until the region returns.
 

@@ -1,6 +1,6 @@
 # A restarted desk stopped retrying its own all-clear
 
-**Found by** the independent tester who checked a record of requests against the promises.
+**Found by** an independent check of a record of requests against the promises.
 
 **How it showed.** Without a quorum, a confirmed all-clear that the receiver had refused was not sent after a restart,
 and no fault was shown.

@@ -1,6 +1,6 @@
 # The all-clear of a moving source held after it parked and stepped up
 
-Found by a second independent tester of the clients.
+Found by a second independent check of the clients.
 
 ## How it showed
 

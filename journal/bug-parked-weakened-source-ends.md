@@ -1,6 +1,6 @@
 # A source that parks in a stack's shadow and weakens can end while it stands (partly fixed)
 
-- **Found by:** an independent tester of the engine's fixes, with `replay`.
+- **Found by:** an independent check of the engine's fixes, with `replay`.
 - **Symptom:** A source of 10 to 30 cps drives into a shadow of 15 to 35%, parks, and is shielded to 3.6 to 6 cps within 35 s. On half of the sites the stack
   leaves then. The incident ended as `signal_lost` on 56 of 297 sites. Most stayed `undecided`, and two became `clear`.
 - **Cause:** The source is still followed as a moving one, and a path has one strength. Four seconds of counts exclude that, so the track ends. The remnant then has to alarm

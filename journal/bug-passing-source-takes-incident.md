@@ -1,6 +1,6 @@
 # A source that passed or parked took a standing source's incident, which then ended
 
-**Found by** the independent tester who checked the record of requests (`restart_after_passing_source_ends_incident.py`).
+**Found by** an independent check of the record of requests (`restart_after_passing_source_ends_incident.py`).
 
 **How it showed.** A listed 35 cps source drove past a listed 5 cps one, and all nodes restarted. The standing incident
 took the moving estimate, and ended as `signal_lost` when that source left. With no fault, a source that parked within 25 m

@@ -1,6 +1,6 @@
 # A source that drove past in an outage hid another one (partly fixed)
 
-**Found by** a developer, as the open case of [the past sources](bug-past-sources-missed.md).
+**Found** as the open case of [the past sources](bug-past-sources-missed.md).
 
 **How it showed.** One source drives through a region during an outage, and another stands there for 15 to 40 s. On 7 of 45 sites (seeds from
 3620200, used in development) one was never located, up to 110 m from the other's road.

@@ -1,6 +1,6 @@
 # A source that drove past in an outage got several ids
 
-**Found by** an independent tester of the engine.
+**Found by** an independent check of the engine.
 
 **How it showed.** On a live cluster at speeds 6 to 8, 6 of 12 passages during a 110 s cut got a second or third id. Some alarms cited an
 earlier visit again, 400 to 840 s later, during another backfill.

@@ -1,6 +1,6 @@
 # A past source could be accepted, and then stayed in alarm
 
-**Found by** an independent tester of the core, in a load run with outages.
+**Found by** an independent check of the core, in a load run with outages.
 
 **Cause.** A region lists a past source until the backfill has reached its seconds, so the desk took it for present.
 An acceptance covers only a source that stands, so it was logged and ended nothing.

@@ -1,6 +1,6 @@
 # Sources that existed only in an outage were missed, or shared an id
 
-**Found by** an independent tester of the engine.
+**Found by** an independent check of the engine.
 
 **How it showed.** See the table: seeds 3300000 to 3300023, in four orders of backfill. The fix was developed on the same seeds.
 
@@ -28,7 +28,7 @@ of its strength: in 3 of 6 sites with four sources. It now stays listed while th
 from the onset that the fuller counts show. The later peaks that were booked to it count as its own excess. Before that, they masked
 its nearest detectors. All 48 sources of 12 sites are now within 25 m and 31%.
 
-**Five further causes**, found by a developer on random backfills:
+**Five further causes**, found on random backfills:
 
 | Cause | Fix |
 |---|---|

@@ -1,6 +1,6 @@
 # A paused desk lost the log time, and the `evidence_gap` was too short
 
-**Found by** an independent tester of the core: a gap of 35 s for an outage of 112 s, with node clocks that resumed behind.
+**Found by** an independent check of the core: a gap of 35 s for an outage of 112 s, with node clocks that resumed behind.
 
 **Cause.** The desk dated each report by its arrival. One that had waited in the paused desk set the kept log time back by the pause.
 

@@ -1,6 +1,6 @@
 # The URL of "Other desk" signed in after a sign-out
 
-- **Found by:** an independent tester of the clients.
+- **Found by:** an independent check of the clients.
 - **Symptom:** The browser's history, and a tab opened while that desk was down, gave the previous operator's console.
 - **Cause:** The link had her token in its fragment.
 - **Fix:** The new tab asks its opener for the token, which answers only that tab at the peer's origin.

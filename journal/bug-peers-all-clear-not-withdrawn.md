@@ -1,6 +1,6 @@
 # An all-clear that only the other desk had sent was never withdrawn
 
-**Found by** the independent tester of the clients.
+**Found by** the independent check of the clients.
 
 **How it showed.** With `webhook_events = ["disposition"]`, one desk sent AllClear and died. The source tripled, and the other desk sent nothing.
 

@@ -1,6 +1,6 @@
 # A placeholder in the mast column made the site one witness
 
-Found by an independent tester of the operator's tools.
+Found by an independent check of the operator's tools.
 
 ## How it showed
 

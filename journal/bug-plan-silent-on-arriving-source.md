@@ -1,6 +1,6 @@
 # `plan --counts` was silent on a source that arrived during the counts
 
-- **Found by:** an independent tester of the operator's tools.
+- **Found by:** an independent check of the operator's tools.
 - **Symptom:** Of 64 sources of 3.5 to 60 cps that arrived at second 300 or 700 of 900, `plan` listed none. Over 3 of them the region then read `clear`.
 - **Cause:** It searched only the learned levels. The calibration masks a strong arrival, and a faint one is no peak among the levels.
 - **Fix:** `plan` also scores the counts with an uncalibrated region, and prints each incident. That finds 36 of 36 such sources, and 10 of 18 from second 100.

@@ -1,6 +1,6 @@
 # The planted `fsync` bug lost nothing at its one power cut
 
-Found by the lead, in a full run of the tests.
+Found in a full run of the tests.
 
 ## Cause
 

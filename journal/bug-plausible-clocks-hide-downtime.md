@@ -1,6 +1,6 @@
 # Clocks that resume after the log's end hide the downtime
 
-**Found by** the fixer of bug-restart-with-clocks-behind.md, as the case that it left open.
+**Found by** the work on bug-restart-with-clocks-behind.md, as the case that it left open.
 
 **Symptom.** Nodes and detectors lose power for 112 s, and all node clocks resume 110 s behind. The `evidence_gap` is too short or
 missing, and readings are dated early.

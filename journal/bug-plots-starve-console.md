@@ -1,6 +1,6 @@
 # Count plots took every connection of the console
 
-Found by an independent tester of the clients.
+Found by an independent check of the clients.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # The console neither sounded nor updated while its Print dialog was open
 
-Found by an independent tester of the clients. The release has it too.
+Found by an independent check of the clients. The release has it too.
 
 ## How it showed
 

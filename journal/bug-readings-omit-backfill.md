@@ -1,6 +1,6 @@
 # `/readings` and `/counts` omitted committed counts
 
-Found by a second independent tester of the clients.
+Found by a second independent check of the clients.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Real detectors kept the backgrounds of simulated ones
 
-- **Found by:** an independent tester of the operator's tools, as a lead.
+- **Found by:** an independent check of the operator's tools, as a suspicion.
 - **Symptom:** 64 simulated detectors learned 30 cps, and real ones took over by `plan --revise --hosts`. With real levels near 20 cps,
   a source of 5 cps had no alarm within 200 s in 10 of 10 seeds. Near 45 cps, 8 of 10 had a false alarm.
 - **Cause:** Only the site file decided whether a detector keeps its slot.
@@ -14,8 +14,8 @@
   On seeds from 3631000, 0 of 10 sites without a source have an item, and 0 of 50 incidents of 5 to 300 cps stay open or get a successor.
 - **Its cost:** A real source that stands through the change keeps its incident in 19 of 20 cases if the detectors restart together, and in 1 of 10 if they
   do so over 200 s. It is otherwise `unverified`. A detector's entry in a plan has one more field, which earlier releases ignore.
-- **Lead, no fix possible:** A further tester saw `clear` over a real source of 10 cps that stood when real detectors replaced simulated ones. No count from before it
-  exists, so it is a [source in the calibration](calibration-peaks.md) (K15). On the same counts (seeds from 3700000, levels that differ by 15%), a new region does no better:
+- **Lead, no fix possible:** A further check saw `clear` over a real source of 10 cps that stood when real detectors replaced simulated ones. No count from before it
+  exists, so it is a [source in the calibration](calibration-peaks.md). On the same counts (seeds from 3700000, levels that differ by 15%), a new region does no better:
 
   | `clear` after 25 minutes, of 12 | 5 cps | 10 cps | 30 cps |
   |---|---|---|---|

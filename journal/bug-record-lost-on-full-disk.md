@@ -1,6 +1,6 @@
 # A restart on a full disk lost a record that was answered 202
 
-**Found by** the project's review of a full disk (K7).
+**Found by** the project's review of a full disk.
 
 **How it showed.** A handover that was signed while SQLite could not write got 202, and was gone after a restart.
 

@@ -1,13 +1,13 @@
 # A refilled desk sent `opened` for a closed incident
 
-- **Found by:** an independent tester, as a lead. Shown with scripted decisions; the fix was also run on a cluster.
+- **Found by:** an independent check, as a suspicion. Shown with scripted decisions; the fix was also run on a cluster.
 - **Symptom:** A desk lost its database within 5 minutes of an incident's end. The receiver got `opened` and `disposition` again, with new keys.
 - **Cause:** Each incident without a stored notice began with `opened`, and only those over 5 minutes old were skipped.
 - **Fix:** If it was closed by a record of another desk, or from before this start, only `disposition` is sent. That has the key of the first copy.
 - **Rejected:** Sending nothing: the other desk's all-clear may be undelivered, and this desk would have no CAP message for the incident.
 - **Not changed:** A recurring visit of the last 5 minutes is repeated, since no record shows that any desk saw it. So is an incident
   whose peer does not answer, since it is open here.
-- **Found by a tester of the fix:**
+- **Found by a check of the fix:**
   - A receiver of only `opened` got nothing if the closing desk died with its queue. A first notice now counts as `opened`:
     `test_a_receiver_of_opened_gets_the_first_notification_of_a_closed_incident`.
   - Between two pages of a catch-up the incident could sound, and was announced. The first notice of an incident with an all-clear record now waits

@@ -1,6 +1,6 @@
 # `--replace NODE` kept the region key
 
-**Found by** an independent tester of the operator's tools.
+**Found by** an independent check of the operator's tools.
 
 **How it showed.** Every detector's tag key still derived from the revoked node's plan file. A forgery also needs a valid link key.
 

@@ -1,6 +1,6 @@
 # A registration outlasted a threat, or a stricter registration
 
-Found by an independent tester of the console.
+Found by an independent check of the console.
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 **Now.** [The scene](scene-fit.md) replaced the modules named below, and the tests that were expected to fail pass.
 
-**Found by** an independent tester of the engine, with `replay`.
+**Found by** an independent check of the engine, with `replay`.
 
 **How it showed.** 80 cps, 140 m from 400 cps, fell to 10 cps. The incident ended as `signal_lost`, and did not alarm again.
 
@@ -17,7 +17,7 @@ A source at that position reopens the id.
 | Unlisted at the end (18 sites from seed 3620400, used in development) | 8 | 1 |
 | The same, on 24 fresh sites from 3620900 | 10 | 1 |
 
-The tester's six sites now keep their source.
+The check's six sites now keep their source.
 
 **What failed.** With corroboration from all but the highest mast, one or two faulty counters at that position passed for a remnant on 9 of 20 sites.
 Without the two highest, none does. A 30% shadow that came there a minute before the source, and then left, passed for one on 8 of 20. So a known

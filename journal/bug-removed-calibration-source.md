@@ -1,6 +1,6 @@
 # A source raised no alarm where one in the calibration had been removed
 
-**Found by** an independent tester of the operator's tools.
+**Found by** an independent check of the operator's tools.
 
 **How it showed.** A 35 cps source in the calibration was listed and removed, the plan was revised with new counts, and the circle was accepted. A
 source of 5 or 10 cps there then raised no alarm in 1,200 s. After an unlisted 10 cps source, a replay was `clear` over the next one.

@@ -1,6 +1,6 @@
 # Removing the first desk renumbered the second
 
-**Found by** both independent testers of the operator's tools, as a lead from reading the code.
+**Found by** both independent checks of the operator's tools, as a suspicion from reading the code.
 
 **How it showed.** After a revision without `desk-0`, the remaining desk had a new address and new keys, so it was cut
 off until each region's nodes had restarted. Its own unreplicated records then read as another desk's, and so as replicated.

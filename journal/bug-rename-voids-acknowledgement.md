@@ -1,6 +1,6 @@
 # Renaming a known source made an acknowledged alarm escalate
 
-Found by an independent tester of the console.
+Found by an independent check of the console.
 
 ## How it showed
 

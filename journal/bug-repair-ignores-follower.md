@@ -1,6 +1,6 @@
 # Archive repair ignored a follower for an hour
 
-**Found by** an independent tester of the tools, once: after a `resume`, with four open incidents, a restored node
+**Found by** an independent check of the tools, once: after a `resume`, with four open incidents, a restored node
 repaired 109 of 876 entries in 15 minutes. Its data was not kept, so the cause is inferred from the code and the test.
 
 **Cause.** A peer's answer that it has no cited segment stood for an hour. A follower that has not yet applied the

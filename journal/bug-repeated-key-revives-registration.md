@@ -1,6 +1,6 @@
 # A repeated Idempotency-Key revived a revoked known source
 
-Found by a second independent tester of the clients.
+Found by a second independent check of the clients.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Repeated timestamps were excused or refused by the wrong rule
 
-Found by the independent tester of files.
+Found by the independent check of files.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # The documented node replacement could not be completed
 
-Found by an independent tester of the operator's tools.
+Found by an independent check of the operator's tools.
 
 ## How it showed
 

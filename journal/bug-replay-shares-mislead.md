@@ -1,6 +1,6 @@
 # The replay report's shares and positions misled
 
-Found by an independent tester of the console.
+Found by an independent check of the console.
 
 ## How it showed
 

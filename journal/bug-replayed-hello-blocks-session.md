@@ -1,6 +1,6 @@
 # Replayed HELLO frames block a new session
 
-**Found by** the independent tester of the core, from the code. Five replays a second had done no harm.
+**Found by** the independent check of the core, from the code. Five replays a second had done no harm.
 
 **Symptom.** With one recorded HELLO replayed 50 times a second in each direction, a restarted station gets no session.
 

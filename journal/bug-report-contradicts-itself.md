@@ -1,6 +1,6 @@
 # The incident report contradicted itself
 
-**Found by** an independent tester of the console, in Chromium (U21).
+**Found by** an independent check of the console, in Chromium.
 
 **How it showed.** It had "No significant movement" beside "moved by 29 m", distances from the first estimate, a plot
 that ended before the rise, and no escalation or closing.

@@ -1,6 +1,6 @@
 # The rerun of an interrupted replacement revoked the key that the detectors used
 
-- **Found by:** an independent tester of [the region key's rotation](bug-region-key-not-revoked.md), which caused it.
+- **Found by:** an independent check of [the region key's rotation](bug-region-key-not-revoked.md), which caused it.
 - **Symptom:** After `--replace node-1 --detector-keys required` was interrupted and run again, no reading entered the log from the nodes' restart until
   the detectors'. A source of 20 cps had no alarm in 90 s.
 - **Cause:** The rerun revoked all but the newest key, which the first run had made and no process had.

@@ -1,6 +1,6 @@
 # After a resume, the acceptance that was sent again ended a later source's alarm
 
-**Found by** the independent tester of resume and clocks.
+**Found by** the independent check of resume and clocks.
 
 **How it showed.** Nodes were restored from a backup in which an 8 cps source was in alarm. Since then it
 had been accepted and had left, and a 9 cps source had alarmed there. The region took the second for

@@ -1,6 +1,6 @@
 # Resolving a threat struck out its finding
 
-**Found by** an independent tester of the console, in Chromium (U16).
+**Found by** an independent check of the console, in Chromium.
 
 **How it showed.** After Resolved, the report marked the Threat's finding as replaced, and History omitted it.
 

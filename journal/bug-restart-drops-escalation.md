@@ -1,6 +1,6 @@
 # A restart on a full disk restarted the escalation timeout
 
-**Found by** a review, as a lead; shown on a desk behind a scripted link.
+**Found by** a review, as a suspicion; shown on a desk behind a scripted link.
 
 **How it showed.** An escalated alarm was a plain one for another `escalation_s` after the restart. A desk that restarted
 more often never escalated.

@@ -13,7 +13,7 @@ So does a deposed leader whose entries are overwritten. Nothing is added to a li
 **Cost.** A table `halo`, and one row every 16 entries in a transaction that takes place anyway.
 A node that is down for over 48 s still lacks some halo readings.
 
-**Open, and not attempted.** This was half of K8. A detector still loses its unacknowledged readings at a restart, with its next three counts, and its
+**Open, and not attempted.** A detector still loses its unacknowledged readings at a restart, with its next three counts, and its
 oldest ones after 2 hours cut off. No expected failure shows that. `docs/reliability.md` lists both.
 
 **Tests.** `tests/region/test_halo_journal.py`, and `test_an_absent_or_damaged_halo_table_*` in `tests/storage/test_database.py`.

@@ -1,6 +1,6 @@
 # A desk restart postponed, undid or repeated an escalation
 
-- **Found by:** independent testers of the core, who saw alarms over 65 s old that were not `escalated`, and of the clients.
+- **Found by:** independent checks of the core, which saw alarms over 65 s old that were not `escalated`, and of the clients.
 - **Symptom:** After a restart, an escalated alarm read `alarm` until the peer had answered or timed out. If its source had changed
   again since the alarm began, it got a new timeout, and `updated` and `escalated` were sent again.
 - **Cause:** The escalation and `attention_at` were kept in memory. A start derived the time from the first uncovered change,

@@ -1,6 +1,6 @@
 # A restart revived an accepted border source
 
-**Found by** the independent tester of the clients' record, in about one run of eight.
+**Found by** the independent check of the clients' record, in about one run of eight.
 
 **How it showed.** All nodes restarted 50 s after seven border sources were accepted. One to three alarmed again, under new ids, and
 regions beside the others stayed `undecided` for minutes.

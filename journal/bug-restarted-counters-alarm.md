@@ -23,7 +23,7 @@ A path must beat it too: without that, the decay passed for a source that drives
 **Cost.** A target source that arrives while its 4 nearest detectors are down alarms after a median of 43 s instead of 20 s, and 3 of 20 after over
 90 s. With 12 down it is 36 s instead of 26 s, and with all 28 s instead of 26 s. Sources of 20 and 200 cps were not delayed.
 
-**Why it was undone.** An independent tester of the engine showed that it loses sources which arrive as 4 to 9 detectors return: 7 of 60 steady ones
+**Why it was undone.** An independent check of the engine showed that it loses sources which arrive as 4 to 9 detectors return: 7 of 60 steady ones
 in rain, 9 of 60 that leave within a minute, and 3 of 60 that halve. The slowest decay ties with a steady source for 40 s, and any later fall counts
 for it. A miss is worse than this false alarm. Not tried: no rival in rain or for steps of a source's shape, and a source that may fall too.
 

@@ -1,6 +1,6 @@
 # An alarm that is restated after a clock correction fails its audit
 
-**Found by** the independent tester of the core.
+**Found by** the independent check of the core.
 
 **Symptom.** With an alarm open, all node clocks are an hour ahead and are corrected. The next `evidence_gap` decision dates the
 batches from before the fault an hour early, and `audit` reports them as missing.

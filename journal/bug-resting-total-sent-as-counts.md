@@ -1,6 +1,6 @@
 # A running total that rested at the start was sent as counts
 
-- **Found by:** an independent tester of the clients, as a lead.
+- **Found by:** an independent check of the clients, as a suspicion.
 - **Symptom:** After 20 equal lines, the first values of the rising total were sent as counts. So were counts times 60 after a saturated start,
   and a total after 128 invalid lines.
 - **Cause:** A constant is sent because it may be a saturated counter, and that also settled the format.

@@ -1,6 +1,6 @@
 # A restored backup loses its "incomplete" mark
 
-**Found by** the independent tester of the core, from the code.
+**Found by** the independent check of the core, from the code.
 
 **Symptom.** If the first start on a restored backup fails or is killed at the wrong moment, the next start takes the file
 for an intact disk: an undetected rollback.

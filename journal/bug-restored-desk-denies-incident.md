@@ -1,6 +1,6 @@
 # A desk on a new disk denied an open threat
 
-- **Found by:** an independent tester of the clients.
+- **Found by:** an independent check of the clients.
 - **Symptom:** During its first fetch, `/api/incidents` answered 200 with an empty list, and the threat's id 404. Its regions were up.
 - **Cause:** Only `published.bin` told the desk that it lacked decisions, and the new disk had none.
 - **Fix:** Lists wait for the start as statuses do. An absence is answered with 503 until each region has been current once, or has not answered for 10 s.

@@ -1,6 +1,6 @@
 # A restored desk's threat was confirmed, but its peer dropped it
 
-- **Found by:** an independent tester of the clients.
+- **Found by:** an independent check of the clients.
 - **Symptom:** A desk recorded Innocent under a key, was restored from an earlier backup while its peer was down, and recorded Threat under the same key.
   The answer was 200, and the peer showed Innocent for good.
 - **Cause:** Only records of different desks were [separated](bug-reused-key-drops-record.md). A merge skipped the second record of one desk.

@@ -1,6 +1,6 @@
 # After `resume` a region was blind for 0.6 s for each lost decision
 
-Found by the independent tester of recovery.
+Found by the independent check of recovery.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A resumed region learned an alarmed source as background
 
-**Found by** a second independent tester of the operator's tools.
+**Found by** a second independent check of the operator's tools.
 
 **How it showed.** A region without a calibration file lost all its disks during a 10 cps alarm. After `resume` it
 calibrated with the source, logged `clear`, and the desk ended the incident as `signal_lost`.

@@ -1,6 +1,6 @@
 # A `resume` loses the time correction
 
-**Found by** the independent tester of the remaining promises.
+**Found by** the independent check of the remaining promises.
 
 **Symptom.** Clocks were once an hour fast. Later the disks are emptied and the region is resumed. All running detectors stay silent for an hour.
 

@@ -1,6 +1,6 @@
 # A resumed log gave a lost incident's id to another source
 
-**Found by** the independent tester of resume and clocks.
+**Found by** the independent check of resume and clocks.
 
 **How it showed.** The only desk with the lost decisions was down during the resume. When it returned, a lost
 threat jumped to an unrelated source 250 m away, which inherited the disposition.

@@ -1,6 +1,6 @@
 # A retired detector was recorded as recovered
 
-- **Found by:** an independent tester of the clients.
+- **Found by:** an independent check of the clients.
 - **Symptom:** Retiring a dead detector closed its inspection item with "It sends readings again."
 - **Cause:** `_list_flags` omits retired slots, which `observe_health` took for a recovery.
 - **Fix:** A retired slot has its own finding. Findings that are already stored stay unchanged.

@@ -1,6 +1,6 @@
 # Acknowledged readings of retired slots were never scored
 
-**Found by** a second independent tester of the operator's tools. The first tester had the split as a lead.
+**Found by** a second independent check of the operator's tools. The first check had the split as a suspicion.
 
 **How it showed.** Nodes restart before detectors. In that window a 30 cps source stood for 100 s in a split's
 transferred part, and no region alarmed. After a resurvey of all positions by 0.2 m, a 10 cps source that arrived in

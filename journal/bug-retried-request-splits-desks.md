@@ -1,6 +1,6 @@
 # A request that was retried at the other desk split the desks
 
-**Found by** the independent tester who checked a record of requests against the promises.
+**Found by** an independent check of a record of requests against the promises.
 
 **How it showed.** One desk showed a resolved threat and the other a threat, for good.
 

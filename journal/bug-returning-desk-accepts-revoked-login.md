@@ -1,6 +1,6 @@
 # A returning desk took an action of a revoked login
 
-- **Found by:** an independent tester of the clients.
+- **Found by:** an independent check of the clients.
 - **Symptom:** A desk was restored from before a revocation, with its peer up. The revoked login's queued request registered a known source.
 - **Cause:** The server answered before the first copy of the peer's records. A login that was created meanwhile got 401 in the same way.
 - **Fix:** Any token but the two shared ones waits until each peer's records are read, or its request has failed.

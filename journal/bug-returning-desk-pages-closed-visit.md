@@ -1,6 +1,6 @@
 # A restarted desk paged for a visit that had closed while it was down
 
-- **Found by:** an independent tester of the clients.
+- **Found by:** an independent check of the clients.
 - **Symptom:** A desk stopped during a known source's visit. The visit closed and the registration expired. At its start the desk sent an alarm, then "has left".
 - **Cause:** Its stored sighting was still active, so it outlasted the registration. Notices waited only for `catching_up`, which needs a first report.
 - **Fix:** An announced incident without evidence or a record since the start gets no further notice until its regions have been fetched.

@@ -1,6 +1,6 @@
 # A desk that returned from a pause revoked a valid acceptance
 
-**Found by** the independent tester who checked a record of requests against the promises.
+**Found by** an independent check of a record of requests against the promises.
 
 **How it showed.** Its peer had resolved a threat and accepted the source. The desk heard the region first, and revoked
 that for the threat.

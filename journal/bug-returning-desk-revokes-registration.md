@@ -1,6 +1,6 @@
 # A desk that had been down revoked a valid registration
 
-- **Found by:** an independent tester of the clients.
+- **Found by:** an independent check of the clients.
 - **Symptom:** While a desk was down, a threat's id merged into another, and its peer resolved it and registered the source.
   On its return the desk revoked the registration for that threat, and the incident paged.
 - **Cause:** The peer's records arrived before the merge. The absorbed id then had the threat, but not the resolution, whose subject is the survivor.

@@ -1,6 +1,6 @@
 # A known source quieted a threat that returned under a new id
 
-- **Found by:** an independent tester, as a lead. Shown with scripted decisions; the fix was also run on a cluster.
+- **Found by:** an independent check, as a suspicion. Shown with scripted decisions; the fix was also run on a cluster.
 - **Symptom:** A visitor of a registered area was recorded as a threat, and lost its signal. Its return was `explained`, and under a recurring
   registration closed by itself.
 - **Cause:** A threat revokes only a registration that was made for its incident, and a region gives a returning source a new id.
@@ -9,7 +9,7 @@
   from a count of 2.
 - **Cost:** Each visit there sounds until the threat is resolved, also past ones at the upgrade. A threat and its successor store `sequences`.
   One from an earlier release has none, so it reopens no visit.
-- **Found by a tester of the fix:**
+- **Found by a check of the fix:**
   - A second resolution reopened each visit since the first, because it supersedes every earlier threat. Only a threat's direct successors count now.
   - If the threat's desk had its clock ahead, an escalated visit closed on leaving. It is now exempt only if the threat's `sequences` include its end.
   - The upgrade reopened a visit that an operator had closed after the threat. That disposition now holds.

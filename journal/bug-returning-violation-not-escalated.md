@@ -1,6 +1,6 @@
 # A violation that ended and returned was not escalated
 
-- **Found by:** the developer of the desk, in `_select_alarm_id`. Shown with scripted decisions.
+- **Found by:** the work on the desk, in `_select_alarm_id`. Shown with scripted decisions.
 - **Symptom:** A known source sounded for a second incident, which then merged into it. When a real second source arrived,
   its new alarm did not count as `opened`, and had no `escalated` webhook.
 - **Cause:** Both alarms had the same responses and violation keys, and so the same `alarm_id`.

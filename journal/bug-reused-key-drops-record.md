@@ -1,6 +1,6 @@
 # One key for different requests left each desk without the other's record
 
-**Found by** the fixer of bug-retried-request-splits-desks.md, as the case that it left open.
+**Found by** the work on bug-retried-request-splits-desks.md, as the case that it left open.
 
 **How it showed.** Two programs used the key `request-0` at cut-off desks, for a Threat and for Innocent. One desk never
 showed the Threat, yet confirmed that it had copied it.
@@ -16,7 +16,7 @@ showed the Threat, yet confirmed that it had copied it.
 **Fix.** `desk/incidents/reused_keys.py`. Stored rows do not change: the peer's record is stored under its new id, which marks the key
 at each start. Desks that had split earlier merge when both are upgraded. A record that arrives during the write of another with its id is now compared too.
 
-**A regression of the first version**, found by an independent tester: a third desk's revocation named neither record, and so was undone.
+**A regression of the first version**, found by an independent check: a third desk's revocation named neither record, and so was undone.
 An edit or revocation from such a desk now applies to both registrations. Its dispositions replace neither, so the most severe stands.
 
 **Cost.** Only for a reused key: the old id of a known source answers 404. A peer of an earlier release shows its own record

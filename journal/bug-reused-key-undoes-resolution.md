@@ -1,6 +1,6 @@
 # A restored desk's reused key undid a Resolved
 
-- **Found by:** an independent tester of [the fix](bug-restored-desk-reuses-key.md) that causes it.
+- **Found by:** an independent check of [the fix](bug-restored-desk-reuses-key.md) that causes it.
 - **Symptom:** A Threat is stored under a key, and then Resolved. The desk is restored from an earlier backup while its peer is down, and stores another request
   under that key. Both desks then show the Threat again, and announce it. The Resolved is kept, but replaces nothing.
 - **Cause:** Its `supersedes` becomes `KEY.desk-N`, which names neither `KEY.desk-N.TIME`.

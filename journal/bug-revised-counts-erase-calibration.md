@@ -1,6 +1,6 @@
 # Counts of one detector erased its region's calibration
 
-**Found by** a second independent tester of the operator's tools.
+**Found by** a second independent check of the operator's tools.
 
 **How it showed.** `plan --revise --counts` had the counts of one added detector. After a later resume with empty
 disks, the region learned an alarmed 10 cps source as background and logged `clear`.

@@ -1,6 +1,6 @@
 # A split retired detectors, and a retirement left a node without links
 
-**Found by** the independent tester of the operator's tools, who fuzzed the planner.
+**Found by** the independent check of the operator's tools, which fuzzed the planner.
 
 **How it showed.** In 1,207 revisions of 250 sparse random sites, 12 splits retired up to five detectors that the site
 file still listed, and 21 times a node had no detector link, so that it added no route for readings.

@@ -1,6 +1,6 @@
 # A revision without the height column reset the heights
 
-Found by an independent tester of the operator's tools.
+Found by an independent check of the operator's tools.
 
 ## How it showed
 

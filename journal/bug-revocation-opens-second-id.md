@@ -1,6 +1,6 @@
 # A revocation opened a second incident at a border
 
-**Found by** a developer, from a brief second id at a revocation.
+**Found** from a brief second id at a revocation.
 
 **How it showed.** After all nodes had restarted, the revocation of a border source listed it under two ids at 23 of 24 sites.
 

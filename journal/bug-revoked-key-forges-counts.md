@@ -1,6 +1,6 @@
 # One count in 15 under a revoked key entered the log, without a report
 
-**Found by** an independent tester of the operator's tools: 13 such counts were archived while a relay still carried the device.
+**Found by** an independent check of the operator's tools: 13 such counts were archived while a relay still carried the device.
 
 **Cause.** A count's tag has 15 values, and a revoked key's tag causes no report. Its holder could therefore try without limit.
 

@@ -1,6 +1,6 @@
 # Several strong sources got healthy detectors quarantined as `overloaded`
 
-**Found by** a developer's sweep of sources that arrive together.
+**Found by** a sweep of sources that arrive together.
 
 **How it showed.** With six sources of 100 cps, 9 of 14 sites had 6 to 43 detectors quarantined, and 13 of 84 sources were never listed.
 

@@ -1,6 +1,6 @@
 # After a clock correction, a known source hid a further one
 
-**Found by** a reviewer of the desk's code. Shown with scripted decisions.
+**Found by** a review of the desk's code. Shown with scripted decisions.
 
 **How it showed.** With a `time_correction_s` of 85, a rise 85 s before another incident's onset counted as that incident, so three sources
 were quiet under a `source_count` of 2. One arrival counted twice, and a known source sounded for its own arrival. Between regions with
@@ -14,7 +14,7 @@ site time for the order of a region's estimates.
 rise and estimate, since site time can step back. The count orders estimates by sequence, and a visit starts no later than a backdated estimate.
 The desk's other uses of log time, in the audit and the link, already convert it.
 
-**What failed.** After a step back, rises at two sources got nearly the same date and counted as one arrival, as an independent tester showed
+**What failed.** After a step back, rises at two sources got nearly the same date and counted as one arrival, as an independent check showed
 on a cluster. The count now dates a rise no later than its estimate.
 
 **Rejected.** Subtracting the sighting's newest correction in the count: that misdates the rises from before it.

@@ -1,6 +1,6 @@
 # Processes of different releases gave wrong answers together
 
-Found by the independent tester of the operator's tools, and by later fixers.
+Found by the independent check of the operator's tools, and by later work.
 
 | In a rolling upgrade | Cause |
 |---|---|

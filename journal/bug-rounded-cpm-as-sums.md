@@ -1,6 +1,6 @@
 # Rounded counts per minute were read as sums
 
-Found by the independent tester of files.
+Found by the independent check of files.
 
 ## How it showed
 
@@ -19,7 +19,7 @@ table says.
 
 Between about 40 s and 85 s the two dispersions are too close to tell apart, and the column needs its name.
 
-Reading them as cpm was the first fix. The tester of that fix showed noisy sums of the same dispersion, so
+Reading them as cpm was the first fix. The check of that fix showed noisy sums of the same dispersion, so
 such a file is now refused.
 
 ## Test

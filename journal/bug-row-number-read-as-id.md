@@ -1,6 +1,6 @@
 # A row number was read as the detector's id
 
-Found by an independent tester of the operator's tools.
+Found by an independent check of the operator's tools.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # One bad page lost every later operator record
 
-Found by the independent tester of the clients.
+Found by the independent check of the clients.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A serial counter that jumped into saturation sent nothing
 
-Found by the independent tester of files.
+Found by the independent check of files.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A search matched hidden ids, and a refused one left the old rows
 
-**Found by** an independent tester of the console, in Chromium (U22).
+**Found by** an independent check of the console, in Chromium.
 
 **How it showed.** `0-8` found other incidents. A query of 201 characters showed the rows of the previous one.
 

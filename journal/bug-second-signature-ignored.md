@@ -1,6 +1,6 @@
 # A second handover signature stored nothing and kept the name
 
-Found by an independent tester of the console.
+Found by an independent check of the console.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A second source beside an acknowledged one sounded nothing
 
-**Found by** the experiment on revisions (K42).
+**Found by** the experiment on revisions.
 
 **How it showed.** 20 cps arrived 10 m from an acknowledged 100 cps. No decision followed.
 

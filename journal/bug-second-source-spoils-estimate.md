@@ -1,6 +1,6 @@
 # A second source replaced the first one's estimate with one up to 7 times too low
 
-**Found by** an independent tester of the tools, in 8 of 100 pairs. The fix of [a wrong first estimate](bug-wrong-estimate-becomes-final.md) caused it.
+**Found by** an independent check of the tools, in 8 of 100 pairs. The fix of [a wrong first estimate](bug-wrong-estimate-becomes-final.md) caused it.
 
 **How it showed.** 27 cps were listed correctly. 200 cps arrived 94 m away 70 s later, and the first became 3.7 cps, 16 m off, for 10 minutes.
 

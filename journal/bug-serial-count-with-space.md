@@ -1,6 +1,6 @@
 # A serial `CPS: 1 523` was read as 1
 
-- **Found by:** an independent tester of the clients, as a lead from the code.
+- **Found by:** an independent check of the clients, as a suspicion from the code.
 - **Symptom:** A counter that groups digits with a space archived only its thousands, so a strong source read as a low count.
 - **Cause:** The value after `CPS:` ended at the first space. Only lines without `:` or `=` were checked for a second number.
 - **Fix:** Three further digits with no unit of their own make the line invalid, like `1,523`. The second is missing, and the cause is logged.

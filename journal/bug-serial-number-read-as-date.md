@@ -1,6 +1,6 @@
 # A serial number in a file's name was read as its date
 
-Found by an independent tester of the operator's tools.
+Found by an independent check of the operator's tools.
 
 ## How it showed
 

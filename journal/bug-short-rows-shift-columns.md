@@ -1,6 +1,6 @@
 # Rows that lacked a cell shifted the columns after it
 
-Found by the independent tester of files.
+Found by the independent check of files.
 
 ## How it showed
 

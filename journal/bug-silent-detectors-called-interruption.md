@@ -1,6 +1,6 @@
 # Silent detectors were shown as an interruption
 
-**Found by** the browser tester.
+**Found by** the browser check.
 
 **How it showed.** Twelve stopped detectors gave `coverage_lost` with the cause `outage`, which needs no
 action.

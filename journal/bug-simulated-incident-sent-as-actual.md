@@ -1,6 +1,6 @@
 # A simulated incident was sent as Actual
 
-**Found by** a developer's review of bug-alarm-after-drill-stays-exercise.md, whose fix caused it.
+**Found by** a review of bug-alarm-after-drill-stays-exercise.md, whose fix caused it.
 
 **How it showed.** An incident that was open when its plan became real was announced as a real one.
 

@@ -1,6 +1,6 @@
 # Known sources that rose in one second were not all updated (partly fixed)
 
-**Found by** an independent tester of the clients.
+**Found by** an independent check of the clients.
 
 **How it showed.** Sixteen standing sources, 260 m apart, each gained a further one. Of 96, 9 got no `risen_s` and no new strength in 15 minutes.
 
@@ -10,7 +10,7 @@ separate them, but it looked for no second step within 400 s of the first, neede
 **Fix.** Among known sources, every sharp step is fitted as a sum. A certain source at a track that has stood for a minute is its rise.
 Unless most detectors stepped, such a sum adds no faint source, because no rival has been tested.
 
-In the tester's scenario, seeds 4 to 13, 4 of 160 rises are unreported after 280 s; 9 were.
+In the check's scenario, seeds 4 to 13, 4 of 160 rises are unreported after 280 s; 9 were.
 
 **What failed.** Without that minute, 2 of 120 sites whose sources arrived 15 s apart got a false rise.
 

@@ -1,6 +1,6 @@
 # Sources with one onset were quarantined as a group, or vetoed each other
 
-**Found by** the independent tester of the engine.
+**Found by** the independent check of the engine.
 
 **How it showed.** Of 48 pairs of 20 cps sources that arrived together 120 to 200 m apart, 15 raised no
 alarm, and their detectors were quarantined as `high`. Of 32 such sources that arrived in fours during an

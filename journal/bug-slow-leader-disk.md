@@ -1,6 +1,6 @@
 # A leader with a slow disk starves its log
 
-**Found by** the independent tester of the core.
+**Found by** the independent check of the core.
 
 **Symptom.** With 9 s for each `fsync` of the leader, 14,000 readings were pending after 440 s, and an alarm took 95 s.
 

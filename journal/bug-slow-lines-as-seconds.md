@@ -1,10 +1,10 @@
 # Sums of 1.3 s were archived as seconds
 
-Found by the independent tester of files.
+Found by the independent check of files.
 
 ## How it showed
 
-The archive held 39 cps for a true 30. A lead of another tester: lines polled every 0.7 s were refused as too
+The archive held 39 cps for a true 30. A lead of another check: lines polled every 0.7 s were refused as too
 fast.
 
 ## Cause

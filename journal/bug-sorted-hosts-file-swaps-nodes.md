@@ -1,6 +1,6 @@
 # A sorted hosts file gave nodes each other's positions
 
-Found by an independent tester of the operator's tools.
+Found by an independent check of the operator's tools.
 
 ## How it showed
 

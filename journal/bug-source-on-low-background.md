@@ -1,6 +1,6 @@
 # A source never alarmed where the background was locally low
 
-**Found by** the independent tester of the client record, on the real cluster. Simulation seed 2002594 had the same cause.
+**Found by** the independent check of the client record, on the real cluster. Simulation seed 2002594 had the same cause.
 
 **How it showed.** Four adjacent detectors read 25 cps and the others 35. A 15 cps source among them raised no alarm
 in 900 s in 7 of 12 trials, in a covered cell. The region was `undecided` (`obstruction`).

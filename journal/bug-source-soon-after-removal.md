@@ -1,6 +1,6 @@
 # A source that arrived minutes after a calibration source's removal was late, missed or `clear`
 
-**Found by** the developer who fixed `bug-removed-calibration-source.md`.
+**Found by** the work on `bug-removed-calibration-source.md`.
 
 **Cause.** The removal was tested only every 512 s, on 256 s of counts. Until then it was an obstruction, which the next source seemed to end.
 The comparison then removed only the difference, and the new source stayed in the levels.

@@ -1,6 +1,6 @@
 # A detector beside a standing source was quarantined as a running total
 
-Found by the lead developer, in the output of a week of logs.
+Found in the output of a week of logs.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A new source took the incident of a silent neighbor's source
 
-**Found by** the tester of the core.
+**Found by** the check of the core.
 
 **How it showed.** A standing source alarmed, and its region lost its majority 3 s later. A second source then appeared 150 m away,
 in the adjacent region. It was listed under the id of the first, so the desk showed one incident for two sources.

@@ -1,6 +1,6 @@
 # A source took the id of a moving one
 
-**Found by** leads of earlier testers; the developer reproduced both (seeds from 3574000).
+**Found by** earlier checks; both were reproduced (seeds from 3574000).
 
 | How it showed | Cause | Fix | Before | After |
 |---|---|---|---|---|

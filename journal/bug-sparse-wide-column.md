@@ -1,6 +1,6 @@
 # A wide column with a value in every second row got the rows' interval
 
-Found by the independent tester of files.
+Found by the independent check of files.
 
 ## How it showed
 

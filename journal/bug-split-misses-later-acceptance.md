@@ -1,6 +1,6 @@
 # An acceptance between `plan --split` and the restarts blinded the new region
 
-**Found by** an independent tester of the operator's tools.
+**Found by** an independent check of the operator's tools.
 
 **How it showed.** The new region stayed `undecided`, with no alarm even over a stronger source.
 
@@ -13,7 +13,7 @@ exceeds the accepted limit, it alarms.
 
 **What failed.** With the first estimate frozen, 4 of 24 sites were `clear` and 7 alarmed again. With the limit applied to the
 estimate's lower bound, 3 of 21 were `clear` over a 4 cps source that arrived 30 m away as the detectors restarted.
-Without asking the parent, an independent tester had a later source taken for an accepted one that had left.
+Without asking the parent, an independent check had a later source taken for an accepted one that had left.
 
 **Result.** Seeds 3400000 to 3400023, 10 cps, detectors restarting 150 s after the nodes: 24 sites `clear`, with the same id at a
 revocation. Of 40 with a second source, 32 alarm and none is `clear`. With 1,500 s, 21 are `clear`, and 2 alarm again on the

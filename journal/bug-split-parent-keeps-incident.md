@@ -1,6 +1,6 @@
 # A split region kept an incident in the part that it had given away
 
-**Found by** the independent tester of the operator's tools, as a lead.
+**Found by** the independent check of the operator's tools, as a suspicion.
 
 **How it showed.** The region stayed in alarm for 58 s after the new region had ended the incident.
 

@@ -1,6 +1,6 @@
 # After a split, an incident named the wrong place
 
-- **Found by:** an independent tester of the operator's tools.
+- **Found by:** an independent check of the operator's tools.
 - **Symptom:** "Berth 2, 16 m W of detector d2-2" became "Berth 4, 85 m W of detector d4-2".
 - **Cause:** Only the detectors of the incident's region were searched, and it had given those away.
 - **Fix:** For a position outside that region's bounds, those of the region at the position are searched.

@@ -1,6 +1,6 @@
 # A split soon after an incident's end raised a false alarm
 
-**Found by** the independent tester of the operator's tools.
+**Found by** the independent check of the operator's tools.
 
 **How it showed.** A source was removed or accepted, and the region was split up to 256 s later. The new
 region alarmed on it, citing readings that its archive lacked. In other splits it logged `clear` before it

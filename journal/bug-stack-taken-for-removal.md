@@ -1,9 +1,9 @@
 # A stack passed for a calibration source's removal, and alarmed as it left
 
-**Found by** an independent tester of the engine. It was a regression of `bug-removed-calibration-source.md`.
+**Found by** an independent check of the engine. It was a regression of `bug-removed-calibration-source.md`.
 
 **How it showed.** A stack was seen to arrive on ground that read 30% more, and alarmed as it left on 5 of 6 sites.
-A second tester found that it still did if two stacks left one after the other (4 of 24 sites), or after a recalibration of a live cluster.
+A second check found that it still did if two stacks left one after the other (4 of 24 sites), or after a recalibration of a live cluster.
 
 **Cause.** Under the stack the levels fit their neighbors' better, which supplied the whole margin. The obstruction was then deleted.
 The shape cannot decide: a source led the other shapes by -1 to 6 nats for removals of 5 cps, by 3 to 15 for 10 cps, and by up to 6 for such stacks.
@@ -14,8 +14,8 @@ stays `undecided` with the position. A source above those rates alarms.
 
 | Sites that alarm | Now |
 |---|---|
-| Stacks of 40% on ground of +30%: the first tester's 6 sites and 18 more | 0 |
-| Two stacks that leave one after the other: the second tester's 24 sites and 36 more | 0 |
+| Stacks of 40% on ground of +30%: the first check's 6 sites and 18 more | 0 |
+| Two stacks that leave one after the other: the second check's 24 sites and 36 more | 0 |
 | A source of 4 to 8 cps above a removed one of 6 to 20 cps, 24 sites | 23 |
 
 **What failed.**
@@ -39,5 +39,5 @@ Before the removal test, 5 of the first 13 of those 24 sites were `clear` over t
 **Tests.** `tests/engine/test_calibration_removal.py`: from `test_a_stack_on_brighter_ground_raises_no_alarm_as_it_leaves` to
 `test_a_removed_source_that_returns_is_never_clear`. `DOUBTFUL_REMOVAL` marks the open cases.
 
-A later tester found that a real source can then be only `undecided`: on 5 of 119 sites with a stack on brighter ground, where 1d007f2
+A later check found that a real source can then be only `undecided`: on 5 of 119 sites with a stack on brighter ground, where 1d007f2
 alarms. The removal test stays, since misses on those sites are 24 against 26, and after a real removal 6 of 72 against 36.

@@ -2,7 +2,7 @@
 
 **Now.** [The scene](scene-fit.md) replaced the modules named below, and the tests that were expected to fail pass.
 
-**Found by** the trials of [the fit of a sum of sources](bug-strong-sources-fitted-as-one.md). The developer of its test found the lost sources.
+**Found by** the trials of [the fit of a sum of sources](bug-strong-sources-fitted-as-one.md). The work on its test found the lost sources.
 
 **How it showed.** Five sources of 50 to 3,000 cps, 85 m or more apart, arrived within 8 s. In 4 of 140 runs one ended as `signal_lost`, and
 in 3 another was listed over 100 m off. A wider sweep also showed sources that were never listed, and false rises.

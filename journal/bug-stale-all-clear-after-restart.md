@@ -1,6 +1,6 @@
 # A restarted desk sent AllClear for a live alarm
 
-**Found by** a second independent tester of the clients.
+**Found by** a second independent check of the clients.
 
 **How it showed.** A desk was down while its peer recorded `innocent` and the source grew tenfold. At its
 start it sent AllClear under a new key. Without its radio, that stayed the last notice.

@@ -1,6 +1,6 @@
 # Old health was served as current
 
-**Found by** an independent reviewer, and a second independent tester of the clients.
+**Found by** an independent review, and a second independent check of the clients.
 
 **How it showed.** With only the link from desk to leader cut, a dead node stayed `follower`, `status
 --wait-s` passed, and the items of dead detectors were closed on both desks.

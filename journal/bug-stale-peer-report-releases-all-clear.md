@@ -1,6 +1,6 @@
 # An all-clear followed an alarm that the peer had sent since its last report
 
-**Found by** a reviewer of the desk's code. Shown with two desks on scripted links.
+**Found by** a review of the desk's code. Shown with two desks on scripted links.
 
 **How it showed.** Desk 1 announced a rise that desk 0 lacked. An operator at desk 0 then recorded Innocent, and that AllClear was the last notice.
 

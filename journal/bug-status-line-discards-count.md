@@ -1,6 +1,6 @@
 # A status line discarded the count after it
 
-- **Found by:** an independent tester of the clients.
+- **Found by:** an independent check of the clients.
 - **Symptom:** A serial counter lost each count that followed a status line. One such line every 5 s silenced
   the detector.
 - **Cause:** `BurstAssembler` released an on-time `NO_READING` at once, so it took the second of the count.

@@ -1,6 +1,6 @@
 # A status line's number replaced a count
 
-- **Found by:** an independent tester of the operator's tools. 2287582 has it too.
+- **Found by:** an independent check of the operator's tools. 2287582 has it too.
 - **Symptom:** `ALARM THRESHOLD CPS: 500` or `Max 79 CPS`, just before a count, was archived for that second, 14 times of 14. The true count was discarded.
 - **Cause:** Its text is that of a count with a flag, such as `ALARM CPS: 90`, and the first count of a second won.
 - **Fix:** Up to four consecutive lines whose label is not the usual one are dated as status lines are. One that still gets a second is a count.

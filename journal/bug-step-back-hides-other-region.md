@@ -1,6 +1,6 @@
 # After a step back, another region's rise or visit stayed quiet
 
-- **Found by:** the developer of [the fix for one region](bug-rise-compared-with-site-time.md). Shown with scripted decisions.
+- **Found by:** the work on [the fix for one region](bug-rise-compared-with-site-time.md). Shown with scripted decisions.
 - **Symptom:** A rise was answered while the clocks were ahead, and the next one, which only another region reported, did not sound.
   A known source's count missed a visit that ended before the wrong date of a source in another region.
 - **Cause:** Both were ordered by site time alone. The count also dropped a rise that preceded one of a lower-numbered region,

@@ -33,7 +33,7 @@ then tried seven kinds of forgery with its own plan. A forged count was reported
 readings, none that was acknowledged was lost. The archive lacked 37 from the last 5 s before a restart of their detector, and 61 of the
 forger itself.
 
-An independent tester then found two regressions, both fixed and in `test_stolen_keys.py`:
+An independent check then found two regressions, both fixed and in `test_stolen_keys.py`:
 
 | Find | Cause | Fix |
 |---|---|---|

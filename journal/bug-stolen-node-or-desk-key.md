@@ -1,6 +1,6 @@
 # A stolen node can still forge its region (open)
 
-- **Found by:** the project's own review of the protocol (K56 to K58).
+- **Found by:** the project's own review of the protocol.
 - **Symptom:** A desk's key can report a false commit, which keeps a region `undecided`, and can then `resume` it. A node's keys forge all that its region
   reports, and its halo. `deployment.master` yields every key. Frames are not encrypted, and jamming makes regions `undecided`.
 - **Cause:** Consensus tolerates crashes, not lies, and takes a desk for a witness.

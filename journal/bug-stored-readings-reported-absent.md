@@ -1,7 +1,7 @@
 # Stored readings were reported absent, left out of `export`, or never delivered
 
-Found by the independent tester of the core, the independent tester of the operator's tools and the design
-reviewer.
+Found by the independent check of the core, the independent check of the operator's tools and the design
+review.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A region stayed `undecided`, without a location, after an acceptance
 
-**Found by** a developer, and by the independent tester of the operator's tools, whose split twice never reached `clear`.
+**Found by** earlier work, and by the independent check of the operator's tools, whose split twice never reached `clear`.
 
 **How it showed.** After a source of 60 or 300 cps was accepted, the region was `undecided` with no item for 15 minutes.
 The same followed one in four acceptances of 10 cps that came 28 s after the onset.

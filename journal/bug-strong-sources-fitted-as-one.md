@@ -1,6 +1,6 @@
 # Strong sources that arrived together were one incident between them
 
-**Found by** the independent tester of the engine, and the `simultaneous` campaign (seed 3310019).
+**Found by** the independent check of the engine, and the `simultaneous` campaign (seed 3310019).
 
 **How it showed.** Two sources of 1,000 cps, 108 m apart, were listed as one of 2,700 cps midway. Six were listed as one of 20,000 cps,
 and 32 healthy counters were quarantined as `overloaded`.
@@ -38,7 +38,7 @@ sources with a shower, a fault, a group or a stack.
 | Leaving out only the counters that wrap | 2 hotspots became 3 and 6 incidents on the ring around them. No high counter is used once two wrap. |
 | A sum at every arrival, without dating each source | A group that stepped minutes later alarmed on 5 more of 30 sites, and most faults made an item. |
 | Tracks for the sources of a step in a gap | Second incidents rose from 25 to 51 of 360: a stack or a group in the same gap has that shape. Only a source that doubles four detectors gets one. |
-| Tracks for the faint sources of a local step | An independent tester got a ghost in 8 of 25 cases in which a truck left within 10 s of a source's arrival. They are now items too. |
+| Tracks for the faint sources of a local step | An independent check got a ghost in 8 of 25 cases in which a truck left within 10 s of a source's arrival. They are now items too. |
 | Items that end only by exclusion | A shielded source's scatter withheld `clear` for 12 minutes after it had left. They now end with it, unless the node restarted. While it stands, they remain. |
 
 **Seed 3502043, later.** The sum located the lost source from 8 s on, but left every faint source of a local step to the classifier. Now it tracks one

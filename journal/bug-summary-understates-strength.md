@@ -1,6 +1,6 @@
 # The replay summary understated sources in 60 s rows
 
-Found by the independent tester of files.
+Found by the independent check of files.
 
 ## How it showed
 
@@ -20,7 +20,7 @@ dealt seconds show.
 
 - The highest statistic left 1 of 8 sources at 4.2 cps: the partial row in which it arrived had the highest published one,
   because a later estimate is published early and then stands.
-- Scaling each statistic to the time for which its estimate stood. An independent tester of the clients showed that three
+- Scaling each statistic to the time for which its estimate stood. An independent check of the clients showed that three
   hours at 10 cps then hid a rise to 60 cps in the last five minutes.
 
 ## Test

@@ -1,6 +1,6 @@
 # A region stays `suspect` after `resume`
 
-**Found by** a tester, as a lead. The fixer of the region package reproduced it on the virtual clock.
+**Found by** a check, as a suspicion. The work on the region package reproduced it on the virtual clock.
 
 **How it showed.** A source of 5 to 40 cps visits a region of 16 detectors around a loss of disks, and the operator resumes it. Of 44 seeds, 39 were
 `clear` within 300 s of the command, 3 after 745 to 980 s, and 2 not within 20 minutes.

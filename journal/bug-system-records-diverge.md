@@ -1,6 +1,6 @@
 # Two desks kept different copies of one automatic revocation
 
-- **Found by:** an independent tester of the clients.
+- **Found by:** an independent check of the clients.
 - **Symptom:** Cut-off desks each recorded a threat, and revoked one registration. Afterwards a visit sounded on one and was closed on the other.
 - **Cause:** Both wrote the same id with another `overruled_by`, so neither record counted as a copy of the other.
 - **Fix:** Of two records with one id that desks wrote themselves, both keep the earlier.

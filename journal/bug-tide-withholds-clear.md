@@ -1,6 +1,6 @@
 # A tide along the site's edge withheld `clear` for hours
 
-**Found by** an independent tester of the engine, as a regression from `bug-container-cancels-nearest-detectors.md`.
+**Found by** an independent check of the engine, as a regression from `bug-container-cancels-nearest-detectors.md`.
 
 **Cause.** The test for a residual rise took onsets up to 15 minutes old. Over that time a slow ramp is a significant step.
 

@@ -1,6 +1,6 @@
 # A serial total was archived as counts, or no longer sent
 
-Found by the independent tester of the operator's tools.
+Found by the independent check of the operator's tools.
 
 ## How it showed
 
@@ -17,7 +17,7 @@ where that is hardest. Lines that showed no format ended as counts, even after a
 
 A fall that the recent increments explain, modulo a binary or decimal register, keeps the format. After a total, only
 lines that scatter like counts are counts. The first increment of a 15-fold jump is dropped. A first version compared with one adjacent
-increment, which an independent tester defeated with two corrupt lines.
+increment, which an independent check defeated with two corrupt lines.
 
 Letting a refused moving average return to a total was rejected: an average over a ramp has steady increments too.
 Cost: one second of a source that appears suddenly.

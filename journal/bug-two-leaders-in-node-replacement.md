@@ -1,6 +1,6 @@
 # Two leaders during a node replacement
 
-**Found by** the independent tester of the operator's tools.
+**Found by** the independent check of the operator's tools.
 
 **Symptom.** A hung node is replaced and recovers before the last peer has the new plan. A partition then lets both sides
 commit: a published alarm left the log, and up to 800 of 4,900 acknowledged readings were missing.
@@ -37,6 +37,6 @@ node that still runs now waits for the new node or for the witnesses.
 **Tests.** `tests/region/test_node_replacement.py`, and replacements in 15% of the simulation's seeds. Without the fence,
 4 of 49 such seeds commit twice; `test_a_node_replacement_never_forks_the_log` runs them.
 
-**A regression of this fix.** The independent tester of the log's fixes replaced a node with 2287582, upgraded, and replaced a second one.
+**A regression of this fix.** The independent check of the log's fixes replaced a node with 2287582, upgraded, and replaced a second one.
 The region stayed at `log_gap`: the plan counted the first replacement, which no disk had stored, so that node's intact disk passed for a
 copy. The master file now counts fenced replacements apart from key changes. Test: `test_a_replacement_by_an_earlier_release_is_no_generation`.

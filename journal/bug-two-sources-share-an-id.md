@@ -1,6 +1,6 @@
 # Two standing sources in different regions shared one id
 
-**Found by** an independent tester of the core, on a live cluster without a fault. The release has it too.
+**Found by** an independent check of the core, on a live cluster without a fault. The release has it too.
 
 **How it showed.** A moving source was lost. 80 and 110 s later, two others arrived 354 m apart, and both regions listed theirs under the lost id. The desk showed one.
 
@@ -14,4 +14,4 @@ and opens a new incident in the same decision; the lower does so after 18 s. The
 
 **Not covered.** Two sources that are both moving under one id.
 
-**Tests.** `tests/engine/test_shared_ids.py`. The tester's seeds 1 and 2 pass on a live cluster.
+**Tests.** `tests/engine/test_shared_ids.py`. The check's seeds 1 and 2 pass on a live cluster.

@@ -1,6 +1,6 @@
 # Unread connections took memory without a bound
 
-**Found by** the project's measurement of unread responses (K53).
+**Found by** the project's measurement of unread responses.
 
 **How it showed.** Each cost about 60 kB, up to the limit of file descriptors. One that sent no request was never
 closed.

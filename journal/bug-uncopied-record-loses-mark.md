@@ -1,6 +1,6 @@
 # "Only on this desk" disappeared from a record without a copy
 
-- **Found by:** an independent tester of the clients.
+- **Found by:** an independent check of the clients.
 - **Symptom:** A threat lost the mark after 240 inspection records, while the other desk was down.
 - **Cause:** Only the newest 200 records were tested.
 - **Fix:** The overview lists every operator record without a copy.

@@ -2,7 +2,7 @@
 
 **Now.** [The scene](scene-fit.md) replaced the modules named below, and the tests that were expected to fail pass.
 
-**Found by** an independent tester of the engine, with `replay`, on 2 of 126 sites. The developer found the third case while reproducing them.
+**Found by** an independent check of the engine, with `replay`, on 2 of 126 sites. Reproducing them showed the third case.
 
 | How it showed | Cause |
 |---|---|
@@ -13,6 +13,6 @@
 **Attempts.** Without the narrowest scatter, the first two are right. With a separation of 1.8 spacings, the first is. Neither was kept: both undo
 a part of a fix for silent misses (12 of 45 sites before it, 1 after), which are worse.
 
-**Test.** `tests/engine/test_open_misses.py` for the third case. Over 100 similar synthetic sites showed no ghost, so the first two use the tester's
+**Test.** `tests/engine/test_open_misses.py` for the third case. Over 100 similar synthetic sites showed no ghost, so the first two use the check's
 sites, in `tests/known_issues/test_open_random_sites.py` (expected to fail): `test_an_unevenly_shielded_source_beside_a_listed_one_is_listed_once`
 and `test_two_listed_sources_do_not_merge_when_one_doubles_in_rain`.

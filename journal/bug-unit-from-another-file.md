@@ -1,6 +1,6 @@
 # A file without a unit took that of the detector's other files
 
-Found by the independent tester of files.
+Found by the independent check of files.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A time zone that was not recognized was dropped silently
 
-- **Found by:** an independent tester of the operator's tools. 2287582 has it too.
+- **Found by:** an independent check of the operator's tools. 2287582 has it too.
 - **Symptom:** Half of the files stated `(UTC+01:00) Amsterdam`, as Windows names it, and the others `(UTC) Coordinated Universal Time`. One source was two incidents, an hour apart.
 - **Cause:** A name that is no IANA zone, offset or abbreviation counted as no statement.
 - **Fix:** Such names in a title or a zone column are listed. Two different ones are refused, unless `--time-zone` is given. One alone shifts all readings alike, so it is read.

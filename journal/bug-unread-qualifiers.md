@@ -1,6 +1,6 @@
 # Five statements were misread without a message
 
-An independent tester of the operator's tools found each as a lead.
+An independent check of the operator's tools found each as a suspicion.
 
 | Symptom | Cause | Fix |
 |---|---|---|

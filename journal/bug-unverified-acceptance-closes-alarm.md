@@ -1,6 +1,6 @@
 # Accepting an unverified circle closed an alarm in it
 
-**Found by** the independent testers of the clients and of the console.
+**Found by** the independent checks of the clients and of the console.
 
 **How it showed.** With no fault, a source of up to 2,100 cps alarmed inside an Unverified card's circle.
 Accepting the card closed that alarm in 2 s, with no record on it, and sent AllClear.

@@ -1,6 +1,6 @@
 # An outage that worsened read as watched
 
-**Found by** the independent tester of the clients.
+**Found by** the independent check of the clients.
 
 **How it showed.** When the nodes of a region without evidence died, `is_unwatched` was false for 10 s.
 

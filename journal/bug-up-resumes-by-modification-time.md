@@ -1,6 +1,6 @@
 # `up` skipped counts after a backup or a copy
 
-**Found by** a second independent tester of the operator's tools.
+**Found by** a second independent check of the operator's tools.
 
 **How it showed.** After `VACUUM INTO` in a node's directory, or `cp -r`, `up` resumed about 190 s late and
 missed a 20 cps source.

@@ -1,6 +1,6 @@
 # Upgrading a desk closed a live alarm
 
-**Found by** an independent tester of the operator's tools.
+**Found by** an independent check of the operator's tools.
 
 **How it showed.** Under 2287582, one region's unverified circle was accepted beside an alarm of its neighbor. Once the desk was
 upgraded, that alarm closed as "Accepted as background", with an AllClear, and both regions were `clear` over a 12 cps source.

@@ -1,6 +1,6 @@
 # A logger's uptime column was preferred to its timestamps
 
-Found by the independent tester of files.
+Found by the independent check of files.
 
 ## How it showed
 

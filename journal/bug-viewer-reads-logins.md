@@ -1,6 +1,6 @@
 # A viewer read the logins through `/api/records`
 
-Found by the independent tester of the clients.
+Found by the independent check of the clients.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # `status --wait-s` passed while a replaced node lacked its archive
 
-**Found by** a second independent tester of the operator's tools.
+**Found by** a second independent check of the operator's tools.
 
 **How it showed.** Replacing three nodes in turn, with a successful wait after each, deleted all 140,463
 readings.

@@ -1,6 +1,6 @@
 # `watch` never found a desk on a new port
 
-**Found by** the independent tester of the clients.
+**Found by** the independent check of the clients.
 
 **How it showed.** After a restart with `--port 0` it missed all later alarms.
 

@@ -1,6 +1,6 @@
 # `watch` left replacements out of its output
 
-- **Found by:** an independent tester of the clients, from the code.
+- **Found by:** an independent check of the clients, from the code.
 - **Symptom:** After a `resume`, a program that read `watch --json` never got an alarm that replaced a lost decision.
 - **Cause:** `replacement` events went to stderr as text, like outages.
 - **Fix:** They go to stdout, with `is_replacement` in JSON.

@@ -1,6 +1,6 @@
 # A second known source took over an incident without asking
 
-Found by an independent tester of the console.
+Found by an independent check of the console.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A running total of 8 bits was archived as counts
 
-Found by the independent tester of files.
+Found by the independent check of files.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A wrong first estimate was never corrected
 
-**Found by** the independent tester of the engine, in `false-clear` 2000137.
+**Found by** the independent check of the engine, in `false-clear` 2000137.
 
 **How it showed.** After an outage in rain, a 3.5 cps source was listed with 64 to 103 cps, 45 m off, for 345 s.
 

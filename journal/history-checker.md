@@ -8,7 +8,7 @@ needed a second opinion that knows only the promises and what users see.
 
 ## What is promised
 
-I listed the promises from the brief and the user documents, then wrote the rules. I had read the
+I listed the promises from the requirements and the user documents, then wrote the rules. I had read the
 launcher, the HTTP routes and the desk's status code by then, to learn how to drive them; I read
 consensus, ingest and scoring only afterwards, to plant bugs. docs/reliability.md has the rules.
 

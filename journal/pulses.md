@@ -1,6 +1,6 @@
 # Pulsed sources, and periodic interference
 
-**Found by** the independent tester of the engine.
+**Found by** the independent check of the engine.
 
 **How it showed.** A 5 cps source that was on for 10 s a minute got its nearest detector quarantined as `bursting`, and the region stayed `clear`.
 
@@ -31,7 +31,7 @@ passages for pulses, so it must also hold without its two best blocks of 128 s.
 **Cost.** About 8 ms for each comparison of 100 detectors. No item in 23,620 comparisons of `false-alarm` (seeds 3508000 to 3508004). Of 360 sites with bursts,
 cranes, traffic, rain, gaps or one visit, two got an item. An hour after the last pulse, 4 of 30 items of the first row were still open.
 
-An independent tester of the engine made items with trucks that shade a gate periodically. Requiring pulses to exceed the long-term rates
+An independent check of the engine made items with trucks that shade a gate periodically. Requiring pulses to exceed the long-term rates
 did not remove them, since the calibration included those shadows, and was not kept. Shadows that began after it made no item on 66 sites.
 
 ## From an item to an alarm

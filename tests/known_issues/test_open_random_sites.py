@@ -1,4 +1,4 @@
-"""Known issues that a tester's random sites show, and `SyntheticSite` does not.
+"""Known issues that random sites show, and `SyntheticSite` does not.
 
 Each seed selects one failing site, so the order of the generator's draws must not change.
 """
