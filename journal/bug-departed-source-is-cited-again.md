@@ -13,4 +13,5 @@
   a page. It was not kept: repeated for hours, it could end a real source that a stack cancels.
 - **Undone:** An independent check of the fix got `clear` over a source that parked in a stack's shadow and weakened from 14 to 5.7 cps. The test had no
   weaker source as a rival. Adding such rivals repaired 2 of the check's 3 sites. See [bug-parked-weakened-source-ends.md](bug-parked-weakened-source-ends.md).
-- **Test:** `tests/engine/test_departure_with_stack.py`, expected to fail.
+- **In 0.5.0:** Both recorded cases pass. With the second one's source and stack on 75 fresh layouts (seeds from 5900000), 13 still list a source 590 s after the departure.
+- **Test:** `tests/engine/test_departure_with_stack.py`; three of those layouts are expected to fail.

@@ -13,6 +13,7 @@
 **Result.** With up to 24 low counters of 100 and random backfills, the first two fixes lowered the runs that alarm from 11 to 0 of 48.
 With 15 that all fail within the outage, 8 of 32 alarmed before, 4 with those two fixes, and 1 of 64 with all three.
 
-**Open.** In that run, three low counters had no quarantine when it alarmed. Probably the rain had lifted them above half of their dry level.
+**Not traced.** In that run, three low counters had no quarantine when it alarmed. Probably the rain had lifted them above half of their dry level.
+In 0.5.0 that run raises no alarm, nor does any of 100 fresh seeds from 5900000 (under 3% with 95% confidence). No fix was aimed at it.
 
-**Test.** `tests/engine/test_low_after_outage.py`, with an expected failure for that run.
+**Test.** `tests/engine/test_low_after_outage.py`.

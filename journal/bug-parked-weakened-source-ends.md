@@ -10,4 +10,4 @@
 - **What failed:** One test at the moment of the end had 4 to 13 nats, and kept none. Leaving the track to the tests of standing sources kept 7 of 8, but 5 with the old strength,
   and also 1 of 3 that had vanished. With 25 nats, 8 of 12 stayed, because the stack's end was accepted first.
 - **Open:** The path can explain the drop by moving away, so that the source has not rested. A path whose strength can change would cover that.
-- **Test:** `tests/engine/test_parked_weakened_source.py`. One seed is expected to fail.
+- **Test:** `tests/engine/test_parked_weakened_source.py`. In 0.5.0, 9 of 100 fresh seeds from 5900000 fail, and a test of three of them is expected to.

@@ -4,7 +4,7 @@ import shutil
 
 import pytest
 
-XFAIL = pytest.mark.xfail(strict=True, reason="no other disk was reachable", raises=AssertionError)
+XFAIL = pytest.mark.xfail(reason="no other disk was reachable", raises=AssertionError)
 
 
 @pytest.mark.parametrize("is_disk_lost", [False, pytest.param(True, marks=XFAIL)])

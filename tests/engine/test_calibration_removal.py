@@ -29,13 +29,13 @@ from tests.planning.sites import build_lattice, build_site
 
 POINT = 120.0, 120.0
 OPEN_BUG = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-removed-calibration-source.md"
+    raises=AssertionError, reason="journal/bug-removed-calibration-source.md"
 )
 EARLY_SOURCE = pytest.mark.xfail(
-    strict=False, raises=AssertionError, reason="journal/bug-source-soon-after-removal.md"
+    raises=AssertionError, reason="journal/bug-source-soon-after-removal.md"
 )
 DOUBTFUL_REMOVAL = pytest.mark.xfail(
-    strict=False, raises=AssertionError, reason="journal/bug-stack-taken-for-removal.md"
+    raises=AssertionError, reason="journal/bug-stack-taken-for-removal.md"
 )
 
 

@@ -9,7 +9,7 @@ from tests.engine.synthetic import START_S, SyntheticSite, get_standing_decision
 
 ONSET_S = START_S + 400
 BELOW_THRESHOLD = pytest.mark.xfail(
-    reason="journal/bug-container-cancels-nearest-detectors.md", raises=AssertionError, strict=False
+    reason="journal/bug-container-cancels-nearest-detectors.md", raises=AssertionError
 )
 
 

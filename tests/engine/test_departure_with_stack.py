@@ -11,7 +11,6 @@ from gammamesh.cli.main import build_application
 from tests.engine.synthetic import SyntheticSite, build_layout
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="journal/bug-departed-source-is-cited-again.md")
 def test_an_alarm_cites_no_readings_from_after_its_source_left(tmp_path, monkeypatch):
     """40 cps stand at (-28, 118) from 1,317 to 1,417 s."""
     monkeypatch.chdir(tmp_path)
@@ -27,10 +26,18 @@ def test_an_alarm_cites_no_readings_from_after_its_source_left(tmp_path, monkeyp
     assert all(source["x_m"] > 0 for source in decisions[-1]["sources"])
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="journal/bug-departed-source-is-cited-again.md")
-def test_a_departed_source_that_is_fitted_as_a_weaker_standing_one_ends():
-    site = SyntheticSite(1000, 3680036, build_layout(7, 35.0, 3680036))
+def list_sources_after_departure(seed):
+    site = SyntheticSite(1000, seed, build_layout(7, 35.0, seed))
     squares_m2 = ((site.points - (16.11, 61.79)) ** 2).sum(axis=1)
     site.rates[1000:1409] -= 0.2614 * site.background_cps * np.exp(-squares_m2 / (2 * 45**2))
     site.add_source((-13.02, 87.42), 39.72, 1309, 1409)
-    assert not site.replay()[1][-1].sources
+    return site.replay()[1][-1].sources
+
+
+def test_a_departed_source_that_is_fitted_as_a_weaker_standing_one_ends():
+    assert not list_sources_after_departure(3680036)
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="journal/bug-departed-source-is-cited-again.md")
+def test_a_departed_source_ends_on_every_layout():
+    assert not any(map(list_sources_after_departure, (5900002, 5900012, 5900017)))

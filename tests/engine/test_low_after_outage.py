@@ -6,9 +6,6 @@ from tests.engine.builders.backfill import replay_with_outage
 from tests.engine.synthetic import START_S, SyntheticSite, list_incidents
 
 OUTAGE_S = START_S + 200, START_S + 400
-ABOVE_HALF_LEVEL = pytest.mark.xfail(
-    reason="journal/bug-low-counter-alarms-after-outage.md", raises=AssertionError, strict=False
-)
 
 
 def build_site(seed):
@@ -19,8 +16,6 @@ def build_site(seed):
     return site
 
 
-@pytest.mark.parametrize(
-    "seed", [0, 21, 23, 29, 2, 5, 25, 30, pytest.param(35, marks=ABOVE_HALF_LEVEL)]
-)
+@pytest.mark.parametrize("seed", [0, 21, 23, 29, 2, 5, 25, 30, 35])
 def test_low_counters_raise_no_alarm_after_an_outage_in_rain(seed):
     assert list_incidents(replay_with_outage(build_site(seed), *OUTAGE_S)) == []

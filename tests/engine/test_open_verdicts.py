@@ -31,7 +31,7 @@ def test_the_first_estimate_from_wrapped_counters_holds_the_source():
 GHOSTS = mark_known_issue("its wrapped readings fit faint sources after it has left")
 
 
-@pytest.mark.parametrize("seed", [0, 3, pytest.param(1, marks=GHOSTS)])
+@pytest.mark.parametrize("seed", [0, 1, 3, pytest.param(5900031, marks=GHOSTS)])
 def test_no_second_incident_follows_a_source_that_wrapped_every_counter(seed):
     site = SyntheticSite(500, seed)
     site.add_source((195, 195), 70_000, START_S + 100, START_S + 220)

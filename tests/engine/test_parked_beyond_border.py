@@ -9,7 +9,7 @@ from tests.engine.border_restart import (
 from tests.engine.synthetic import START_S, SyntheticSite
 
 OPEN_BUG = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-parked-beyond-stopped-region.md"
+    raises=AssertionError, reason="journal/bug-parked-beyond-stopped-region.md"
 )
 
 

@@ -7,7 +7,6 @@ from tests.engine.synthetic import START_S, SyntheticSite, build_layout
 
 POINT = np.array([105.0, 110.0])
 PARKED_S = START_S + 360
-OPEN_BUG = pytest.mark.xfail(raises=ValueError, reason="journal/bug-parked-weakened-source-ends.md")
 
 
 def list_last_sources(seed, remnant_cps):
@@ -21,10 +20,15 @@ def list_last_sources(seed, remnant_cps):
     return site.replay()[1][-1].sources
 
 
-@pytest.mark.parametrize("seed", [0, 1, pytest.param(4510014, marks=OPEN_BUG)])
+@pytest.mark.parametrize("seed", [0, 1, 4510014])
 def test_a_source_that_parks_in_a_shadow_and_weakens_stays_listed(seed):
     (source,) = list_last_sources(seed, 4.0)
     assert source.strength_cps == pytest.approx(4.0, rel=0.4)
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="journal/bug-parked-weakened-source-ends.md")
+def test_a_weakened_source_stays_listed_on_every_layout():
+    assert all(list_last_sources(seed, 4.0) for seed in (5900002, 5900015, 5900040))
 
 
 def test_a_source_that_parks_in_a_shadow_and_vanishes_ends():

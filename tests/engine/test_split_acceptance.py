@@ -78,7 +78,12 @@ def test_a_source_alarms_if_the_parent_has_seen_the_accepted_one_leave():
     assert decisions[-1].verdict is Verdict.ALARM
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="journal/bug-split-misses-later-acceptance.md")
-def test_the_new_region_is_clear_15_minutes_after_its_detectors_restart():
-    _, decisions = replay_child(10.0, NODES_S + 150, seed=0)
+OPEN_BUG = pytest.mark.xfail(
+    raises=AssertionError, reason="journal/bug-split-misses-later-acceptance.md"
+)
+
+
+@pytest.mark.parametrize("seed", [0, pytest.param(5900048, marks=OPEN_BUG)])
+def test_the_new_region_is_clear_15_minutes_after_its_detectors_restart(seed):
+    _, decisions = replay_child(10.0, NODES_S + 150, seed=seed)
     assert decisions[-1].verdict is Verdict.CLEAR

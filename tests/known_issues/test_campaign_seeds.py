@@ -37,14 +37,14 @@ SEEDS = {
 }
 FAILING_SEEDS = {
     "standing": "2000017 2000038",
-    "false-alarm": "2000005 2000012 2000019 3000186 3601064 3601098",
-    "false-clear": "2000049 2000445 2000511 2001261",
+    "false-alarm": "2000005 2000012 2000019 3000186 3601064",
+    "false-clear": "2000049 2000445 2001261",
     "simultaneous": "3622004",
     "moving": "3622001",
     "removal": "3640012",
     "container": "3532000",
     "failover": "2000015",
-    "hotspot": "3310017 3310030 3640013",
+    "hotspot": "3310030 3640013",
     "yard": "2000027",
     "stacks": "0 2000049 2000080 2000113",
 }
@@ -81,15 +81,8 @@ def test_a_standing_source_without_an_alarm_is_never_cleared():
     assert "clear over a standing source" not in [item.metric for item in findings.violations]
 
 
-BELOW_THRESHOLD = pytest.mark.xfail(
-    raises=AssertionError, reason="journal/bug-suspected-source-in-rain-missed.md"
-)
-
-
 @pytest.mark.timeout(3000)
-@pytest.mark.parametrize(
-    ("layout", "seed"), [pytest.param("grid", 2000405, marks=BELOW_THRESHOLD), ("harbor", 2000537)]
-)
+@pytest.mark.parametrize(("layout", "seed"), [("grid", 2000405), ("harbor", 2000537)])
 def test_each_suspected_source_in_a_learned_shower_alarms(layout, seed):
     findings = run_seed("weather-delay", "fixed", SiteLayout(layout), seed)[0].findings
     assert None not in findings.samples["delay (s): learned_shower"]

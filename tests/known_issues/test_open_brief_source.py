@@ -16,9 +16,7 @@ def list_brief_incidents(restarted_count):
     return list_incidents(replay_restart(site, find_nearest(site, POINT, restarted_count)))
 
 
-@pytest.mark.xfail(
-    raises=AssertionError, strict=True, reason="journal/bug-restarted-counters-alarm.md"
-)
+@pytest.mark.xfail(raises=AssertionError, reason="journal/bug-restarted-counters-alarm.md")
 def test_a_brief_source_among_four_restarted_counters_alarms():
     if not list_brief_incidents(restarted_count=0):
         pytest.fail("the control, with the same counts and no restart, does not alarm")

@@ -11,9 +11,7 @@ from tests.engine.synthetic import START_S, SyntheticSite, build_layout, get_sta
 ARRIVAL_S, CHANGE_S = START_S + 20, START_S + 220
 SCATTER_SD = 0.1
 MAX_OVERLAP_S = 30
-OPEN_BUG = pytest.mark.xfail(
-    raises=AssertionError, strict=True, reason="journal/bug-abrupt-source-changes.md"
-)
+OPEN_BUG = pytest.mark.xfail(raises=AssertionError, reason="journal/bug-abrupt-source-changes.md")
 
 
 def replay_change(site):

@@ -6,7 +6,7 @@ from gammamesh.evaluation.simulation.measurements import start_cluster, wait_for
 from gammamesh.model.decision import Reason
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/raft-on-one-transmitter.md")
+@pytest.mark.xfail(raises=AssertionError, reason="journal/raft-on-one-transmitter.md")
 def test_returning_nodes_cost_no_confirmed_status_at_10_percent_loss():
     cluster = start_cluster(seed=0, detector_count=400, loss_fraction=0.1)
     cluster.run_for(40)

@@ -7,7 +7,7 @@ from gammamesh.evaluation.simulation.measurements import list_reading_delays_s, 
 
 
 @pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="every count crosses the leader's full transmitter"
+    raises=AssertionError, reason="every count crosses the leader's full transmitter"
 )
 def test_spread_nodes_commit_most_counts_within_5_s_at_10_percent_loss():
     cluster = start_cluster(0, loss_fraction=0.1, spread_nodes=True)

@@ -8,7 +8,7 @@ from tests.region.test_region_time import allow_wrong_time, restart_nodes, set_c
 
 
 def expect_failure(reason):
-    return pytest.mark.xfail(strict=True, raises=(AssertionError, InvariantError), reason=reason)
+    return pytest.mark.xfail(raises=(AssertionError, InvariantError), reason=reason)
 
 
 @expect_failure("nothing that is reachable distinguishes the old disk from an intact one")

@@ -9,7 +9,7 @@ from gammamesh.evaluation.simulation.measurements import (
 )
 
 LAG_MARK = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-lagging-follower-delays-failover.md"
+    raises=AssertionError, reason="journal/bug-lagging-follower-delays-failover.md"
 )
 
 

@@ -75,7 +75,7 @@ def test_a_desk_that_reaches_only_a_minority_gets_the_alarm_that_it_missed():
     assert not desk.read_status(0).is_current
 
 
-@pytest.mark.xfail(strict=True, raises=InvariantError, reason="it looks like the previous test")
+@pytest.mark.xfail(raises=InvariantError, reason="it looks like the previous test")
 def test_a_desk_that_missed_a_resume_takes_no_alarm_from_the_lost_log():
     cluster, node, _ = resume_without_second_desk(has_source=True)
     connect_only_to_each_other(cluster, node, cluster.desks[1])

@@ -287,7 +287,7 @@ def test_monotonic_time_includes_a_suspend_of_the_machine(monkeypatch):
         (),
         (0,),
         (1,),
-        pytest.param((0, 1), marks=pytest.mark.xfail(strict=True, reason="nothing kept the time")),
+        pytest.param((0, 1), marks=pytest.mark.xfail(reason="nothing kept the time")),
     ],
     ids=str,
 )

@@ -63,9 +63,6 @@ def test_a_first_shower_before_a_hotspot_raises_no_alarm():
     assert result.findings.tallies["ghost incident"][0] == 0
 
 
-@pytest.mark.xfail(
-    raises=AssertionError, reason="the edge of its fringe fits several simultaneous sources"
-)
 def test_a_neighbors_hotspot_gives_no_brief_ghost():
     result, _ = run_seed("hotspot", "fixed", SiteLayout("harbor"), 3_120_035)
     assert result.findings.violations == []
