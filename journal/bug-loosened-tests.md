@@ -55,4 +55,4 @@ Three tests fail. The fringe and the 80 m had an attempt each, which was not kep
 | The test of replaced decisions has a source | Without an incident, the desk takes nothing from the lost log. |
 
 **Expected failures that are not strict.** 22 marks of the engine's tests are not strict, so a fix can pass unnoticed. Eleven of their cases pass by chance while their causes are open, and
-a change of the engine can flip others. `experiments/strict_expected_failures.patch` sets `xfail_strict`, and exempts those eleven. Apply it once a full run with `-rX` on an unchanged engine lists no other.
+a change of the engine can flip others. Since 0.5.0 `xfail_strict` is set. The eleven are plain tests, and four of their causes got fresh seeds that fail.
