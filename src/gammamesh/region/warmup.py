@@ -5,13 +5,14 @@ import numpy as np
 from gammamesh import engine
 from gammamesh.protocol.codec import count_requests
 from gammamesh.protocol.codec.count_requests import CountReply, CountRequest
-from gammamesh.protocol.codec.packed import extend_span, map_slots, pack_readings
+from gammamesh.protocol.codec.packed import drop_duplicates, extend_span, map_slots, pack_readings
 from gammamesh.protocol.codec.reading_codec import decode_block, encode_block
 from gammamesh.region.ingest.recent_codec import (
     RecentBlock,
     decode_recent,
     encode_recent,
 )
+from gammamesh.region.ingest.silence import record_newest_times
 from gammamesh.region.log.received_ranges import ReceivedRangeIndex
 
 
@@ -33,4 +34,5 @@ def compile_log_kernels() -> None:
     count_requests.decode_reply(count_requests.encode_reply(CountReply(0, 0, readings[1])))
     ledger = ReceivedRangeIndex()
     ledger.apply_packed(ReceivedRangeIndex().append_packed(0, ledger.select_awaited(readings), []))
-    extend_span(map_slots(readings, np.arange(1), 0), 0, 0)
+    extend_span(map_slots(drop_duplicates(readings), np.arange(1), 0), 0, 0)
+    record_newest_times(np.arange(1), readings)

@@ -1,60 +1,71 @@
-"""Compiled bit codes for bulk data. `wire.bits` has the same codes for short messages.
+"""Compiled bit codes for bulk data. `codec.bits` has the same codes for short messages.
 
 Each `code_*` function writes its argument to a writer, or ignores it and reads from a reader, and
 returns the value in both cases. One function therefore defines both directions of a format.
 
-A stream is an array: `HEADER_SIZE` fields, then one byte per element. Reads past its end give zeros
-and make it invalid.
+A stream is an array: `HEADER_SIZE` fields, then `WORD_BITS` bits per element. Reads past its end
+give zeros and make it invalid.
 """
+
+from functools import partial
 
 import numpy as np
 from numpy.typing import NDArray
 
-from gammamesh.model.kernel import compile_codec
+from gammamesh.model.kernel import compile_cached, compile_codec
 from gammamesh.protocol.codec.packed import MAX_SLOT, TIME_BITS, TIME_MASK, Integers
 
 Stream = NDArray[np.int64]
 
-POSITION, IS_WRITER, IS_INVALID, HEADER_SIZE = range(4)
+POSITION, BIT_COUNT, IS_WRITER, IS_INVALID, HEADER_SIZE = range(5)
+WORD_BITS = 32
 MAX_PREFIX_BITS = 44
-MAX_BYTES_PER_READING = 40
+MAX_WORDS_PER_READING = 10
 
 # Numba compiles a function again for each literal argument, but not for a NumPy integer.
 ZERO, ONE = np.int64(0), np.int64(1)
 
+compile_leaf = partial(compile_cached, boundscheck=True, _nrt=False)
+"""For a kernel that allocates nothing. Reference counts would take most of its time."""
+
 
 @compile_codec
 def open_writer(reading_count: int) -> Stream:
-    stream = np.zeros(HEADER_SIZE + MAX_BYTES_PER_READING * (reading_count + 1), np.int64)
-    stream[IS_WRITER] = 1
+    word_count = MAX_WORDS_PER_READING * (reading_count + 1)
+    stream = np.zeros(HEADER_SIZE + word_count, np.int64)
+    stream[BIT_COUNT], stream[IS_WRITER] = WORD_BITS * word_count, 1
     return stream
 
 
 @compile_codec
 def open_reader(data: bytes) -> Stream:
-    stream = np.zeros(HEADER_SIZE + len(data), np.int64)
+    stream = np.zeros(HEADER_SIZE + 8 * len(data) // WORD_BITS + 1, np.int64)
+    stream[BIT_COUNT] = 8 * len(data)
     for index in range(len(data)):
-        stream[HEADER_SIZE + index] = data[index]
+        word, offset = divmod(8 * index, WORD_BITS)
+        stream[HEADER_SIZE + word] |= np.int64(data[index]) << WORD_BITS - 8 - offset
     return stream
 
 
 def get_written_bytes(stream: Stream) -> bytes:
-    if stream[IS_INVALID]:
+    if stream.item(IS_INVALID):
         raise ValueError("a slot, time or count is outside the range of the reading codec")
-    return bytes(stream[HEADER_SIZE : HEADER_SIZE + (stream[POSITION] + 7 >> 3)].tolist())
+    bit_count = stream.item(POSITION)
+    words = stream[HEADER_SIZE : HEADER_SIZE + bit_count // WORD_BITS + 1]
+    return words.astype(">u4").tobytes()[: bit_count + 7 >> 3]
 
 
-@compile_codec
+@compile_leaf
 def count_remaining_bits(stream: Stream) -> int:
-    return int(8 * (len(stream) - HEADER_SIZE) - stream[POSITION])
+    return int(stream[BIT_COUNT] - stream[POSITION])
 
 
-@compile_codec
+@compile_leaf
 def is_fully_read(stream: Stream) -> bool:
     return bool(stream[IS_INVALID] == 0 and count_remaining_bits(stream) < 8)
 
 
-@compile_codec
+@compile_leaf
 def get_bit_length(value: int) -> int:
     length = 0
     while value >> length > 0:
@@ -62,21 +73,25 @@ def get_bit_length(value: int) -> int:
     return length
 
 
-@compile_codec
+@compile_leaf
 def code_bits(stream: Stream, value: int, width: int | np.int64) -> int:
     if width > count_remaining_bits(stream):
         stream[IS_INVALID] = 1
         return 0
-    result = 0
-    for shift in range(width - 1, -1, -1):
-        index, bit = HEADER_SIZE + (stream[POSITION] >> 3), 7 - (stream[POSITION] & 7)
-        stream[index] |= (value >> shift & stream[IS_WRITER]) << bit
-        result |= (stream[index] >> bit & 1) << shift
-        stream[POSITION] += 1
+    result, position = 0, stream[POSITION]
+    end = position + width
+    while position < end:
+        word, offset = divmod(position, WORD_BITS)
+        size = min(WORD_BITS - offset, end - position)
+        position, shift, mask = position + size, WORD_BITS - offset - size, (1 << size) - 1
+        if stream[IS_WRITER]:
+            stream[HEADER_SIZE + word] |= (value >> end - position & mask) << shift
+        result = result << size | stream[HEADER_SIZE + word] >> shift & mask
+    stream[POSITION] = position
     return result
 
 
-@compile_codec
+@compile_leaf
 def code_unary(stream: Stream, value: int, limit: int) -> int:
     """Code `value` zero bits and a one, or only `limit` zero bits for `limit` or more."""
     zero_count = 0
@@ -85,7 +100,7 @@ def code_unary(stream: Stream, value: int, limit: int) -> int:
     return zero_count
 
 
-@compile_codec
+@compile_leaf
 def code_unsigned(stream: Stream, value: int, order: int | np.int64) -> int:
     """Code `value` as an exponential Golomb code: values below 2**order take order + 1 bits."""
     code = value + (1 << int(order))
@@ -97,7 +112,7 @@ def code_unsigned(stream: Stream, value: int, order: int | np.int64) -> int:
     return (1 << width | code_bits(stream, code, width)) - (1 << int(order))
 
 
-@compile_codec
+@compile_leaf
 def code_signed(stream: Stream, value: int) -> int:
     code = code_unsigned(stream, 2 * value if value >= 0 else -2 * value - 1, ZERO)
     return -(code + 1 >> 1) if code & 1 else code >> 1
@@ -150,7 +165,7 @@ def code_keys(stream: Stream, keys: Integers, origin_s: int) -> Integers:
     return keys
 
 
-@compile_codec
+@compile_leaf
 def code_selection(stream: Stream, flags: Integers) -> None:
     """Code `flags` (0 or 1) in place, as the distances between occurrences of the rarer value."""
     if not len(flags):

@@ -174,14 +174,15 @@ def _decode_keys(
     bias, slot, slots, time_codes = 1 << order, 0, [], []
     try:
         for _ in range(length):
-            width = 2 * bits.bit_length() - width - order - 1
+            # The slot's code and the next bit, which is the whole code of the usual time step 0.
+            width = 2 * bits.bit_length() - width - order - 2
             code = bits >> width
             bits ^= code << width
-            slot += code - bias
-            width = 2 * bits.bit_length() - width - 1
-            code = bits >> width
-            bits ^= code << width
-            if code != 1:
+            slot += (code >> 1) - bias
+            if not code & 1:
+                width = 2 * bits.bit_length() - width - 2
+                code = bits >> width
+                bits ^= code << width
                 time_code = time_code + decode_zigzag(code - 1) & TIME_CODE_MASK
             slots.append(slot)
             time_codes.append(time_code)
@@ -252,10 +253,12 @@ def _decode_readings(
     counts, bits, width = _decode_counts(bits, width, length)
     if width < COUNT_TAG_BITS * length:
         raise ProtocolError(f"message ends within its {length} tags")
+    readings = []
     for index in range(length):
         width -= COUNT_TAG_BITS
-        counts[index] += (bits >> width & COUNT_TAG_MASK) << COUNT_TAG_SHIFT
-    return list(zip(slots, time_codes, counts, strict=True)), width
+        tag = bits >> width & COUNT_TAG_MASK
+        readings.append((slots[index], time_codes[index], counts[index] + (tag << COUNT_TAG_SHIFT)))
+    return readings, width
 
 
 def encode_batch(batch: Batch) -> bytes:

@@ -24,7 +24,12 @@ NO_READINGS: PackedReadings = np.empty((2, 0), np.int64)
 
 def pack_readings(readings: Sequence[Reading]) -> PackedReadings:
     keys = [slot << TIME_BITS | time_s for slot, time_s, _ in readings]
-    return np.array([keys, [reading[2] for reading in readings]], np.int64)
+    return pack_columns(keys, [reading[2] for reading in readings])
+
+
+def pack_columns(keys: list[int], counts: list[int]) -> PackedReadings:
+    """This takes half the time of `np.array`, which inspects each element twice."""
+    return np.fromiter(keys + counts, np.int64, 2 * len(keys)).reshape(2, -1)
 
 
 def unpack_readings(packed: PackedReadings) -> list[Reading]:
@@ -51,8 +56,18 @@ def sort_readings(packed: PackedReadings) -> PackedReadings:
 
 def drop_duplicates(packed: PackedReadings) -> PackedReadings:
     """Return the first reading of each key, sorted."""
-    distinct: PackedReadings = packed.take(np.unique(packed[0], return_index=True)[1], axis=1)
-    return distinct
+    return _take_distinct(np.ascontiguousarray(packed), packed[0].argsort(kind="stable"))
+
+
+@compile_codec
+def _take_distinct(packed: PackedReadings, order: Integers) -> PackedReadings:
+    distinct = np.empty((2, len(order)), np.int64)
+    size = 0
+    for index in order:
+        if not size or packed[0, index] != distinct[0, size - 1]:
+            distinct[0, size], distinct[1, size] = packed[0, index], packed[1, index]
+            size += 1
+    return distinct[:, :size].copy()
 
 
 def join_readings(blocks: Sequence[PackedReadings]) -> PackedReadings:

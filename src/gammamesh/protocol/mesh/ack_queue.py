@@ -40,7 +40,9 @@ class AckQueue:
         requests = slot_ack.requests or (kept.requests if now < expiry else ())
         if now >= expiry or _rank_proof(slot_ack) >= _rank_proof(kept):
             kept, expiry = slot_ack, now + ENTRY_LIFETIME_S
-        self.entries[slot_ack.slot] = kept._replace(requests=requests), expiry
+        if requests is not kept.requests:
+            kept = kept._replace(requests=requests)
+        self.entries[slot_ack.slot] = kept, expiry
 
     def list_proven_slots(self) -> list[int]:
         return [slot for slot, (slot_ack, _) in self.entries.items() if slot_ack.proof]

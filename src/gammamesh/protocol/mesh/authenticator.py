@@ -112,7 +112,7 @@ class RegionAuthenticator:
         witness = Witness(ack.witness, ack.witness_tag)
         proof = AckProof(witness, ack.time_correction_s, ack.epoch if nonce else None)
         tag = self._select_ack_tagger(slot_ack.slot).compute_ack_tag(slot_ack, proof, nonce)
-        return slot_ack._replace(proof=proof._replace(tag=tag)) if tag else slot_ack
+        return SlotAck(*slot_ack[:-1], AckProof(*proof[:-1], tag)) if tag else slot_ack
 
     def _verify_count(self, peer: int, reading: Reading, tag: int, now: float) -> bool:
         slot, time_s, count = reading

@@ -2,6 +2,8 @@
 
 import math
 from collections.abc import Sequence
+from functools import reduce
+from operator import and_
 from typing import NamedTuple, Protocol
 
 from gammamesh.model.intervals import Interval, subtract_intervals
@@ -93,7 +95,7 @@ class HeadLink(ChildLink):
 
 
 class GatewayDownlink:
-    """Set `state` and call `request_frame` in every poll. Without a state it sends nothing."""
+    """While it `needs_state`, set `state` and call `request_frame`. Without one it is silent."""
 
     def __init__(
         self,
@@ -108,6 +110,8 @@ class GatewayDownlink:
         self.authenticator = authenticator
         self.backfill = BackfillScheduler(now)
         self.queue = AckQueue()
+        self.shared_rank_mask = -1
+        """A bit for each replica that all children send to."""
         self._links = links
         self._own_slots = own_slots
         self._radio = radio
@@ -117,6 +121,11 @@ class GatewayDownlink:
         self._sent_at = self._periodic_at = -math.inf
         self._urgent_until = self._saturated_until = -math.inf
         self._ready_at = self._due_at = self._requested_at = math.inf
+
+    def update_shared_ranks(self) -> None:
+        """Call after a change of a link's `is_child` or `rank_mask`."""
+        masks = (link.rank_mask for link in self._links.values() if link.is_child)
+        self.shared_rank_mask = reduce(and_, masks, -1)
 
     def schedule_period(self) -> None:
         self._schedule_frame(self._periodic_at - EARLY_RIDE_S, self._periodic_at + LATE_RIDE_S)
@@ -155,6 +164,10 @@ class GatewayDownlink:
         ready_at = max(self._sent_at + MIN_ENTRY_INTERVAL_S, now)
         self._schedule_frame(ready_at, ready_at + RIDE_WAIT_S)
 
+    def needs_state(self, now: float) -> bool:
+        """Return whether a frame has yet to be requested, or could be filled now."""
+        return self._due_at < self._requested_at or now >= self._ready_at
+
     def request_frame(self, now: float) -> None:
         if self._due_at < self._requested_at and self.state is not None:
             self._requested_at = self._due_at
@@ -190,6 +203,7 @@ class GatewayDownlink:
             for link in links:
                 link.expire_slots(now)
                 link.is_child &= bool(link.active_slots)
+            self.update_shared_ranks()
         children = [link for link in links if link.is_child]
         self._add_nacks(frame, children, now)
         header = self._build_header(self.state, now)

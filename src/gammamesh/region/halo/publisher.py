@@ -127,7 +127,7 @@ class HaloPublisher:
         self._context_digest = self._sent_context_digest = compute_digest(EMPTY_CONTEXT)
         self._is_sender = False
         self._took_over_at, self._last_session_at = math.inf, -math.inf
-        self._due_at = self._state_due_at = math.inf
+        self.deadline = self._state_due_at = math.inf
         self._state_allowed_at = self._pins_due_at = now
         self._context_allowed_at, self._session_at = now, now + SESSION_DELAY_S
         self._session_index = 0
@@ -147,7 +147,7 @@ class HaloPublisher:
         if self._peers:
             exported = map_slots(readings, self._positions, TIME_MASK)
             self._history.append(_AppliedEntry(now, exported))
-            self._due_at = min(self._due_at, now + ACK_LEAD_S)
+            self.deadline = min(self.deadline, now + ACK_LEAD_S)
             if self._is_sender:
                 self._unsent = join_readings([self._unsent, exported])[
                     :, -MAX_UNSENT_READING_COUNT:
@@ -156,18 +156,16 @@ class HaloPublisher:
     def record_decision(self, decision: Decision, now: float) -> None:
         if self._peers:
             self._unsent_decisions.append(decision)
-            self._due_at = min(self._due_at, now + ACK_LEAD_S)
+            self.deadline = min(self.deadline, now + ACK_LEAD_S)
 
     def discard_history(self) -> None:
         """Call when a snapshot replaces the log, whose entries may have been lost."""
         self._history.clear()
         self._unsent, self._unsent_decisions = NO_READINGS, []
 
-    def poll(self, is_sender: bool, log_time: float | None, now: float) -> float:
-        """Transmit what has been applied, if this replica `is_sender`. Return a deadline."""
-        if now < self._due_at:
-            return self._due_at
-        self._due_at = math.inf
+    def publish(self, is_sender: bool, log_time: float | None, now: float) -> None:
+        """Call at `deadline`. Transmit what has been applied, if this replica `is_sender`."""
+        self.deadline = math.inf
         self._open_next_session(now)
         is_sender &= log_time is not None
         if is_sender and not self._is_sender:
@@ -180,7 +178,6 @@ class HaloPublisher:
         if log_time is not None and is_sender:
             self._broadcast_entries(self._get_site_s(log_time), now)
         self._sent_decision, self._unsent_decisions = get_cursor(self._state.last_decision), []
-        return math.inf
 
     def answer_request(self, peer: int, request: HaloRequest, log_time: float, now: float) -> None:
         region, last = split_replica_address(peer)[0], self._state.last_decision

@@ -7,6 +7,7 @@ both waits; what misses one goes with the next second. Other followers forward w
 
 import math
 from collections import defaultdict
+from collections.abc import Callable
 
 from gammamesh.consensus.node import RaftNode
 from gammamesh.model.reading import MAX_FUTURE_S
@@ -61,6 +62,7 @@ class Ingest:
         self._decoders: dict[int, ForwardDecoder] = defaultdict(ForwardDecoder)
         self._forwards: dict[int, tuple[int, float]] = {}
         """Each follower's newest completed second, and when it arrived."""
+        self._forward_received_at = -math.inf
         self._leadership: tuple[int, int | None] = (-1, None)
         self._handled_s = -1
         self._shared_from = math.inf
@@ -80,7 +82,7 @@ class Ingest:
         self, rank: int, payload: bytes, log_time: float | None, now: float
     ) -> None:
         forward = self._decoders[rank].decode(payload)
-        self._forwards[rank] = (forward.time_s, now)
+        self._forwards[rank], self._forward_received_at = (forward.time_s, now), now
         if log_time is not None:
             newest_s, ledger = int(log_time) + MAX_FUTURE_S, self._state.ledger
             self._pending.add_readings(forward.readings, ledger, newest_s)
@@ -93,7 +95,7 @@ class Ingest:
             self._pending.add_readings(readings, ledger, newest_s)
             self._pending.add_floors(unpack_floors(floors), ledger, newest_s)
 
-    def forward_unlogged(self, is_backup: bool, now: float) -> None:
+    def forward_unlogged(self, is_backup: Callable[[float], bool], now: float) -> None:
         """Forward what the last entry lacks, unless that has been done."""
         raft, leader_rank = self._raft, self._raft.leader_rank
         if leader_rank is None or raft.is_leader or self._is_streaming():
@@ -103,7 +105,7 @@ class Ingest:
             if tail is not None and tail.time_s != self._forwarded_s:
                 self._forwarded_s = tail.time_s
                 self._forwarder.forward_unlogged(
-                    self._peer_addresses[leader_rank], tail, is_backup, now
+                    self._peer_addresses[leader_rank], tail, is_backup(now), now
                 )
 
     def handle_session(self, rank: int) -> None:
@@ -115,15 +117,17 @@ class Ingest:
         time_s = math.floor(log_time) - 1
         self._shared_from = min(self._shared_from, now + FOLLOWER_START_S)
         self._track_leadership(time_s, now)
-        deadline, tail = self._appender.poll(now), self._appender.tail
-        if tail is not None and not self._appender.can_append(tail, now):
+        if (tail := self._appender.tail) is None:
+            return self._handle_second(time_s, log_time, now)
+        deadline = self._appender.poll(now)
+        if not self._appender.can_append(tail, now):
             return deadline  # The end of a scoring job also causes a poll.
         return min(self._handle_second(time_s, log_time, now), self._appender.poll(now))
 
     def _handle_second(self, time_s: int, log_time: float, now: float) -> float:
         raft = self._raft
         ended_at = now - log_time + time_s + 1
-        awaits_forwards = raft.is_leader and self._has_forward_streams(now)
+        awaits_forwards = now - self._forward_received_at < FOLLOWER_TIMEOUT_S and raft.is_leader
         deadline_s = FORWARD_DEADLINE_S if self._is_streaming() else APPEND_DEADLINE_S
         deadline_s = FORWARDED_APPEND_DEADLINE_S if awaits_forwards else deadline_s
         if now < self._forward_from:
@@ -158,8 +162,8 @@ class Ingest:
         if now < self._forward_from and raft.last_position.term == raft.term:
             self._forward_from = min(self._forward_from, now + FIRST_FORWARD_DELAY_S)
         if (
-            raft.is_leader
-            and self._appender.tail is None
+            self._appender.tail is None
+            and raft.is_leader
             and (tail := self._appender.take_over(now))
         ):
             self._is_requeue_urgent, self._handled_s = True, tail.time_s
@@ -181,13 +185,9 @@ class Ingest:
             rank is not None and rank != self._raft.rank and self._gateway.has_unshared_heads(rank)
         )
 
-    def _has_forward_streams(self, now: float) -> bool:
-        return any(now - at < FOLLOWER_TIMEOUT_S for _, at in self._forwards.values())
-
     def _is_second_complete(self, time_s: int, now: float) -> bool:
-        if self._raft.is_leader and any(
-            completed_s < time_s and now - received_at < FOLLOWER_TIMEOUT_S
-            for completed_s, received_at in self._forwards.values()
-        ):
-            return False
+        for completed_s, received_at in self._forwards.values():
+            is_awaited = completed_s < time_s and now - received_at < FOLLOWER_TIMEOUT_S
+            if is_awaited and self._raft.is_leader:
+                return False
         return self._gateway.is_second_complete(time_s)

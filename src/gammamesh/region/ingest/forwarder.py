@@ -92,7 +92,9 @@ class Forwarder:
         radio, budget, pending = self._radio, self._budget, self._budget.pending
         is_entry_full = self._is_entry_full(tail)
         fresh = pending.list_unlogged(tail, tail.time_s - BACKUP_DELAY_S * is_backup)
-        fresh, self._sent_keys = fresh[:, ~np.isin(fresh[0], self._sent_keys)], NO_KEYS
+        if fresh.size and self._sent_keys.size:
+            fresh = fresh[:, ~np.isin(fresh[0], self._sent_keys)]
+        self._sent_keys = NO_KEYS
         # Many readings that a full entry lacks are waiting at the leader too.
         has_backlog = is_entry_full and fresh.shape[1] >= budget.detector_count
         if has_backlog or radio.get_backlog_bytes(leader, Priority.FRESH):

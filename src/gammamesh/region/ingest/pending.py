@@ -8,10 +8,15 @@ from collections import Counter
 from collections.abc import Iterable
 from itertools import islice
 
-import numpy as np
-
 from gammamesh.model.reading import Floor, Reading
-from gammamesh.protocol.codec.packed import TIME_BITS, TIME_MASK, PackedReadings, pack_readings
+from gammamesh.protocol.codec.packed import (
+    NO_READINGS,
+    TIME_BITS,
+    TIME_MASK,
+    PackedReadings,
+    pack_columns,
+    pack_readings,
+)
 from gammamesh.region.log.received_ranges import ReceivedRangeIndex
 
 MAX_HELD_COUNT = 60_000
@@ -27,6 +32,8 @@ class PendingReadings:
     Readings go in this order: those of the last `FRESH_AGE_S`, oldest first; then each slot's of
     the last `URGENT_BACKFILL_AGE_S`; then older ones. Backfill is taken in long runs of one slot,
     because a run's descriptor costs as much as five counts.
+
+    The keys of one second have equal low bits, which makes a `set` of them very slow.
     """
 
     def __init__(self) -> None:
@@ -60,9 +67,8 @@ class PendingReadings:
     ) -> None:
         """Hold the new ones among `readings`. Those after `newest_s` have a wrong time."""
         keys, counts = ledger.select_awaited(readings, newest_s).tolist()
-        added = dict(zip(keys, counts, strict=True))
-        for key in added.keys() & self._counts.keys():
-            del added[key]
+        held = self._counts
+        added = {key: count for key, count in zip(keys, counts, strict=True) if key not in held}
         if self.held_count + len(added) > MAX_BACKFILL_COUNT:
             newest_first = sorted(added, key=lambda key: -(key & TIME_MASK))
             fresh_count = sum(key & TIME_MASK >= newest_s - FRESH_AGE_S for key in added)
@@ -88,8 +94,8 @@ class PendingReadings:
                 self._queued_floor_slots.add(slot)
 
     def remove_committed(self, readings: PackedReadings) -> None:
-        for key in self._counts.keys() & readings[0].tolist():
-            del self._counts[key]
+        for key in readings[0].tolist():
+            self._counts.pop(key, None)
 
     def requeue(
         self,
@@ -111,10 +117,11 @@ class PendingReadings:
 
     def get_counts(self, keys: list[int]) -> dict[int, int]:
         """Return the counts of those `keys` that are held or among the `arrivals`."""
-        counts = {key: self._counts[key] for key in keys if key in self._counts}
-        if len(counts) < len(keys):
+        held = self._counts
+        counts = {key: count for key in keys if (count := held.get(key)) is not None}
+        if len(counts) < len(keys) and self.arrivals:
             arrived = {slot << TIME_BITS | time_s: count for slot, time_s, count in self.arrivals}
-            counts |= {key: arrived[key] for key in (arrived.keys() & keys) - counts.keys()}
+            counts = {key: arrived[key] for key in keys if key in arrived} | counts
         return counts
 
     def list_unlogged(self, tail: ReceivedRangeIndex, newest_s: int) -> PackedReadings:
@@ -123,19 +130,20 @@ class PendingReadings:
         What `tail` holds leaves the queue, and stays held until it commits.
         """
         self._queued_keys = tail.select_awaited(self._pack(self._queued_keys))[0].tolist()
+        if not self._queued_keys:
+            return NO_READINGS
         self._queue_backfill(tail.time_s - FRESH_AGE_S)
         return self._pack(key for key in self._queued_keys if key & TIME_MASK <= newest_s)
 
     def count_fresh(self, time_s: int) -> int:
-        return sum(time_s - FRESH_AGE_S <= key & TIME_MASK <= time_s for key in self._queued_keys)
+        return len(self._list_fresh(time_s))
 
     def take_fresh(self, time_s: int, limit: int, *, is_overloaded: bool = False) -> PackedReadings:
         """Take up to `limit` fresh readings through second `time_s`.
 
         A link that `is_overloaded` would never catch up, so it takes the newest whole seconds.
         """
-        oldest_s = time_s - FRESH_AGE_S
-        fresh = [key for key in self._queued_keys if oldest_s <= key & TIME_MASK <= time_s]
+        oldest_s, fresh = time_s - FRESH_AGE_S, self._list_fresh(time_s)
         remaining: list[int] = []
         if len(fresh) < len(self._queued_keys):
             self._queue_backfill(oldest_s)
@@ -149,8 +157,12 @@ class PendingReadings:
             del fresh[limit:]
         self._queued_keys = remaining
         self._started_s = {s for s in self._started_s if s >= oldest_s}
-        self._started_s.update(key & TIME_MASK for key in fresh)
+        self._started_s |= {key & TIME_MASK for key in fresh}
         return self._pack(fresh)
+
+    def _list_fresh(self, time_s: int) -> list[int]:
+        oldest_s = time_s - FRESH_AGE_S
+        return [key for key in self._queued_keys if oldest_s <= key & TIME_MASK <= time_s]
 
     def _queue_backfill(self, oldest_s: int) -> None:
         """Move the queued readings from before `oldest_s` to the backfill."""
@@ -207,4 +219,4 @@ class PendingReadings:
         """Return the readings of `keys`, without those that have committed since being queued."""
         counts = self._counts
         held_keys = [key for key in keys if key in counts]
-        return np.array([held_keys, [counts[key] for key in held_keys]], np.int64)
+        return pack_columns(held_keys, [counts[key] for key in held_keys])

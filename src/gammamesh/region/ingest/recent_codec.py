@@ -14,6 +14,7 @@ from gammamesh.model.kernel import compile_codec
 from gammamesh.protocol.codec.bit_stream import (
     IS_INVALID,
     ONE,
+    ZERO,
     Stream,
     code_unsigned,
     get_written_bytes,
@@ -46,18 +47,16 @@ class RecentBlock(NamedTuple):
 
 def encode_recent(block: RecentBlock) -> bytes:
     """The readings are distinct and in any order."""
-    keys, counts = sort_readings(block.readings)
-    stream = open_writer(len(keys) + len(block.floors) + WINDOW_S)
-    _code_readings(stream, block.time_s, keys, counts, block.floors)
-    return get_written_bytes(stream)
+    return get_written_bytes(
+        _write_block(block.time_s, sort_readings(block.readings), block.floors)
+    )
 
 
 def decode_recent(data: bytes) -> RecentBlock:
-    stream = open_reader(data)
-    block = RecentBlock(*_code_readings(stream, 0, NO_KEYS, NO_KEYS, NO_KEYS))
-    if not is_fully_read(stream):
+    time_s, readings, floors, is_valid = _read_block(data)
+    if not is_valid:
         raise ProtocolError(f"{len(data)} bytes are not a block of recent readings")
-    return block
+    return RecentBlock(time_s, readings, floors)
 
 
 @compile_codec
@@ -91,3 +90,17 @@ def _code_readings(
     models = np.zeros(((keys[-1] >> TIME_BITS) + 1 if len(keys) else 0, MODEL_SIZE), np.int64)
     models[:] = UNSEEN
     return time_s, code_counts(stream, keys, counts, models), floors
+
+
+@compile_codec
+def _write_block(time_s: int, readings: PackedReadings, floors: Integers) -> Stream:
+    stream = open_writer(readings.shape[1] + len(floors) + WINDOW_S)
+    _code_readings(stream, time_s, readings[0], readings[1], floors)
+    return stream
+
+
+@compile_codec
+def _read_block(data: bytes) -> tuple[int, PackedReadings, Integers, bool]:
+    stream, empty = open_reader(data), np.zeros(0, np.int64)
+    time_s, readings, floors = _code_readings(stream, int(ZERO), empty, empty, empty)
+    return time_s, readings, floors, is_fully_read(stream)

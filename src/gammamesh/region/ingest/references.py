@@ -89,7 +89,7 @@ class ReferenceSender:
         """By log index, for the references that a follower may still have to rebuild."""
         self._replies: dict[tuple[int, int], bytes] = {}
         """By rank and log index."""
-        self._reply_deadline = math.inf
+        self.deadline = math.inf
         self._requested_share = self._parity_bytes = 0.0
         self._replied_at: dict[tuple[int, int], float] = {}
         """By rank and log index: when the last reply is expected to arrive."""
@@ -142,14 +142,12 @@ class ReferenceSender:
         counts = counts[flags > 0] if len(counts) == len(flags) else NO_KEYS
         reply = encode_reply(CountReply(index_tag, rank, counts))
         self._replies[rank, log_index] = messages.COUNT_REPLY + reply
-        self._reply_deadline = min(self._reply_deadline, now + COMMIT_WAIT_S)
+        self.deadline = min(self.deadline, now + COMMIT_WAIT_S)
 
-    def poll(self, now: float) -> float:
-        """Send the replies that are due, to all followers, so that they share the entry's tags."""
-        if now < self._reply_deadline:
-            return self._reply_deadline
+    def send_replies(self, now: float) -> None:
+        """Call at `deadline`. They go to all followers, so that they share the entry's tags."""
         radio, replies = self._radio, self._replies
-        self._replies, self._reply_deadline = {}, math.inf
+        self._replies, self.deadline = {}, math.inf
         for (rank, log_index), reply in replies.items():
             peer = self._peer_addresses[rank]
             priority = Priority.FRESH if self._is_for_catch_up(log_index) else Priority.CONTROL
@@ -164,7 +162,6 @@ class ReferenceSender:
             frame_s = (byte_count + FRAME_OVERHEAD_BYTES) / radio.bytes_per_s
             if log_index in self._readings:
                 self._replied_at[rank, log_index] = start_at + frame_s
-        return math.inf
 
     def _is_for_catch_up(self, log_index: int) -> bool:
         return log_index < self._raft.log.commit_index - CATCH_UP_LAG_COUNT
@@ -194,7 +191,8 @@ class _Reference:
             self.counts |= {keys[index]: count for index, count in recovered.items()}
 
     def list_missing_keys(self) -> list[int]:
-        return [key for key in self.entry.keys.tolist() if key not in self.counts]
+        keys = self.entry.keys.tolist()
+        return [key for key in keys if key not in self.counts] if self.counts else keys
 
     def list_needed_keys(self) -> list[int]:
         """Return enough of the missing keys for the parity to supply the rest, if it can."""
@@ -234,7 +232,10 @@ class EntryRebuilder:
             return b""
         time_s, keys, floors = reference.entry
         readings = np.array([keys, [reference.counts[key] for key in keys.tolist()]], np.int64)
-        return ledger.copy().append_packed(time_s, readings, unpack_floors(floors))
+        ledger = ledger.copy()
+        data = ledger.append_packed(time_s, readings, unpack_floors(floors))
+        self._tail.record_rebuilt_entry(data, ledger)
+        return data
 
     def receive_reply(self, payload: bytes) -> None:
         index_tag, rank, counts = decode_reply(payload)
@@ -302,7 +303,8 @@ class EntryRebuilder:
             reference.has_failed = True
             return now
         keys = reference.requested_keys = reference.requested_keys or reference.list_needed_keys()
-        flags = np.isin(reference.entry.keys, keys).astype(np.int64)
+        flags = np.zeros(len(reference.entry.keys), np.int64)
+        flags[reference.entry.keys.searchsorted(keys)] = 1
         request = encode_request(CountRequest(get_index_tag(log_index), flags))
         self._radio.send(leader, messages.COUNT_REQUEST + request, Priority.CONTROL, now)
         reply_s = len(keys) / self._radio.bytes_per_s  # It takes about a byte for each count.

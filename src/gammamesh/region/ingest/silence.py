@@ -6,9 +6,19 @@ The engine tests that only at the end of each page, and only a leader's engine i
 import numpy as np
 
 from gammamesh.engine import SILENCE_S
+from gammamesh.model.kernel import compile_codec
 from gammamesh.model.reading import NO_READING
 from gammamesh.model.site import RegionLayout
-from gammamesh.protocol.codec.packed import TIME_BITS, TIME_MASK, PackedReadings
+from gammamesh.protocol.codec.packed import TIME_BITS, TIME_MASK, Integers, PackedReadings
+
+
+@compile_codec
+def record_newest_times(last_times_s: Integers, readings: PackedReadings) -> None:
+    """Raise each slot's element of `last_times_s` to the second of its newest count."""
+    for index in range(readings.shape[1]):
+        slot, time_s = readings[0, index] >> TIME_BITS, readings[0, index] & TIME_MASK
+        if readings[1, index] != NO_READING and slot < len(last_times_s):
+            last_times_s[slot] = max(last_times_s[slot], time_s)
 
 
 class SilenceTracker:
@@ -16,7 +26,7 @@ class SilenceTracker:
 
     def __init__(self, layout: RegionLayout) -> None:
         owned_slots = layout.list_owned_slots(layout.region)
-        self._slots = [slot for slot in owned_slots if not layout.detectors[slot].retired]
+        self._slots = np.array([s for s in owned_slots if not layout.detectors[s].retired], int)
         self._last_times_s = np.full(len(layout.detectors), -1)
         self._first_s = self._log_index = -1
 
@@ -25,9 +35,7 @@ class SilenceTracker:
         if log_index != self._log_index + 1 or self._first_s <= 0:
             self._first_s = time_s  # A start or a snapshot: the earlier readings are unknown.
         self._log_index = log_index
-        keys, counts = readings
-        keys = keys[(counts != NO_READING) & (keys >> TIME_BITS < len(self._last_times_s))]
-        np.maximum.at(self._last_times_s, keys >> TIME_BITS, keys & TIME_MASK)
+        record_newest_times(self._last_times_s, readings)
 
     @property
     def is_half_silent(self) -> bool | None:

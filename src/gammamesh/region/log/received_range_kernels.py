@@ -23,18 +23,32 @@ WINDOW_S = 16
 
 
 @compile_codec
-def _list_candidates(heads: Integers, holes: Integers, time_s: int, heard_s: int) -> Integers:
-    """Return the awaited keys of `time_s`, for slots with a head at `heard_s` or later."""
-    candidates = np.zeros(len(heads), np.int64)
-    size = hole_index = 0
+def _mark_awaited(heads: Integers, holes: Integers, oldest_s: int, time_s: int) -> Integers:
+    """Return a mask for each slot: bit i is set if it awaits `time_s - i`, from `oldest_s` on.
+
+    The mask is 0 for a slot whose head is before `oldest_s`.
+    """
+    masks = np.zeros(len(heads), np.int64)
     for slot in range(len(heads)):
-        key = slot << TIME_BITS | time_s
-        while hole_index < len(holes) and holes[hole_index, 1] < key:
-            hole_index += 1
-        is_in_hole = hole_index < len(holes) and holes[hole_index, 0] <= key
-        if heads[slot] >= heard_s and (time_s > heads[slot] or is_in_hole):
-            candidates[size] = key
-            size += 1
+        if oldest_s <= heads[slot] < time_s:
+            masks[slot] = (1 << time_s - heads[slot]) - 1
+    for index in range(len(holes)):
+        slot = holes[index, 0] >> TIME_BITS
+        first_s = max(holes[index, 0] & TIME_MASK, oldest_s)
+        last_s = min(holes[index, 1] - (slot << TIME_BITS), time_s)
+        if first_s <= last_s and 0 <= slot < len(heads) and heads[slot] >= oldest_s:
+            masks[slot] |= (2 << time_s - first_s) - (1 << time_s - last_s)
+    return masks
+
+
+@compile_codec
+def _list_candidates(masks: Integers, time_s: int, age_s: int) -> Integers:
+    """Return the keys of the second `time_s - age_s` that `masks` mark."""
+    candidates = np.empty(len(masks), np.int64)
+    size = 0
+    for slot in range(len(masks)):
+        candidates[size] = slot << TIME_BITS | time_s - age_s
+        size += masks[slot] >> age_s & 1
     return candidates[:size]
 
 
@@ -91,12 +105,15 @@ def code_entry_keys(
     if time_s >= TIME_MASK:
         stream[IS_INVALID], time_s = 1, 0
     oldest_s = max(time_s - WINDOW_S, 0)
-    selected = np.zeros(0, np.int64)
-    for second in range(time_s, oldest_s - 1, -1):
-        candidates = _list_candidates(heads, holes, second, oldest_s)
-        if len(candidates):
-            chosen, keys = _code_candidates(stream, keys, candidates)
-            selected = _merge_keys(selected, chosen)
+    selected, masks = np.zeros(0, np.int64), _mark_awaited(heads, holes, oldest_s, time_s)
+    any_mask = 0
+    for mask in masks:
+        any_mask |= mask
+    for age_s in range(time_s - oldest_s + 1):
+        if any_mask >> age_s & 1:
+            chosen, keys = _code_candidates(stream, keys, _list_candidates(masks, time_s, age_s))
+            if len(chosen):
+                selected = _merge_keys(selected, chosen)
     keys = _merge_keys(selected, code_keys(stream, keys, time_s))
     for index in range(1, len(keys)):
         stream[IS_INVALID] |= keys[index] == keys[index - 1]

@@ -9,7 +9,6 @@ Entry layout: a zero bit, the time step, the selections, the runs, the floors, a
 counts in slot and time order.
 """
 
-import copy
 import zlib
 from collections.abc import Sequence
 from typing import NamedTuple
@@ -125,7 +124,8 @@ class ReceivedRangeIndex:
         return ledger
 
     def copy(self) -> "ReceivedRangeIndex":
-        ledger = copy.copy(self)
+        ledger = object.__new__(ReceivedRangeIndex)
+        vars(ledger).update(vars(self))
         ledger._heads, ledger._count_models = self._heads.copy(), self._count_models.copy()
         return ledger
 
@@ -239,7 +239,7 @@ class ReceivedRangeIndex:
         self.time_s, keys, floors, slot_count = received_range_kernels.code_entry_keys(
             stream, self._heads, self._holes, self.time_s, time_s, keys, floors
         )
-        if stream[IS_INVALID]:
+        if stream.item(IS_INVALID):
             raise ProtocolError(f"the entry of second {self.time_s} has an invalid slot or time")
         if 0 <= previous_s < self.time_s - 1:
             self.timeline = self.timeline.add_gap(previous_s + 1, self.time_s - 1)

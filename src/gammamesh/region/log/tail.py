@@ -12,7 +12,12 @@ class LogTail:
     def __init__(self, state: AppliedState) -> None:
         self._state = state
         self._position = LOG_START
-        self._ledger = ReceivedRangeIndex()
+        self._ledger = self._rebuilt_ledger = ReceivedRangeIndex()
+        self._rebuilt_data: bytes | None = None
+
+    def record_rebuilt_entry(self, data: bytes, ledger: ReceivedRangeIndex) -> None:
+        """Take over the `ledger` after `data`, to be used if the log appends that very object."""
+        self._rebuilt_data, self._rebuilt_ledger = data, ledger
 
     def get_received_ranges(self, log: RaftLog, log_index: int) -> ReceivedRangeIndex | None:
         """Return the ledger after `log_index`, for reading only, or None if it is not known yet."""
@@ -21,7 +26,10 @@ class LogTail:
             return None
         if applied.log_index == log_index:
             return self._state.ledger
-        if not (applied.log_index < position.log_index <= log_index and log.contains(position)):
+        if log.read_entries(log_index, 0)[0].data is self._rebuilt_data:
+            self._ledger, position = self._rebuilt_ledger, log.get_position(log_index)
+            self._rebuilt_data = None
+        elif not (applied.log_index < position.log_index <= log_index and log.contains(position)):
             self._ledger, position = self._state.ledger.copy(), applied
         for index in range(position.log_index + 1, log_index + 1):
             self._ledger.apply_packed(log.read_entries(index, 0)[0].data)
