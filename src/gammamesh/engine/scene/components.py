@@ -13,7 +13,7 @@ from gammamesh.engine.arrays import Floats, Point, Span
 from gammamesh.engine.detection.hypotheses import IMPOSSIBLE
 from gammamesh.engine.parameters import PARAMETERS
 from gammamesh.engine.scene.detectors import Detectors
-from gammamesh.engine.scene.kernels import score_timings, sum_information, sum_scatter
+from gammamesh.engine.scene.kernels import score_timings, sum_scatter
 from gammamesh.engine.scene.linearization import Linearization, build_linearization
 from gammamesh.engine.scene.priors import ABSENT, Kind, evaluate_scale_prior
 from gammamesh.engine.scene.signatures import (
@@ -66,14 +66,14 @@ class Posterior(NamedTuple):
 
     `step` is the Gauss-Newton step of its parameters, and `whitener.T @ whitener` their covariance,
     whose diagonal is `variances`.
-    `information` and `scores` are those of further steps, after that step. `precisions` [slots] is
-    the information of further steps with the component's own profile.
+    `scores` are those of further steps, after that step. Their information is `gram` [bins, bins]
+    with the component's own signature, and `precisions` [slots] with its own profile.
     """
 
     window: Window
     scene: "Sequence[Component]"
     linearization: Linearization
-    information: Floats
+    gram: Floats
     scores: Floats
     step: Floats
     whitener: Floats
@@ -217,7 +217,7 @@ class Component(Struct, frozen=True, eq=False, kw_only=True, omit_defaults=True)
         """
         axis, rates_cps = posterior.window.axis, posterior.linearization.rates_cps
         spans_s, _, _, basis, pairs, scales = axis.timings
-        gram = basis @ sum_information(posterior.information, rates_cps) @ basis.T
+        gram = basis @ posterior.gram @ basis.T
         scores = basis @ (posterior.scores @ rates_cps)
         changes, nats = list(self.changes), 0.0
         levels = [math.exp(log_level) for log_level in self.log_levels.tolist()]

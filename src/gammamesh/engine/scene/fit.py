@@ -19,6 +19,7 @@ from gammamesh.engine.scene.kernels import (
     multiply_steps,
     project_steps,
     reserve_terms,
+    sum_information,
     sum_steps,
 )
 from gammamesh.engine.scene.linearization import Linearization
@@ -71,10 +72,13 @@ class SceneFit:
         columns = np.concatenate([window.columns, *[part.columns for part in parts]])
         self._steps = steps = np.concatenate(profiles), np.concatenate(rows), columns
 
-        field_count, known_count = len(window.rows), len(window.gram)
-        hessian, slot_precisions = compute_gram(self._information, *steps, known_count)
+        field_count, step_count = len(window.rows), len(window.gram_indexes)
+        hessian, slot_precisions = compute_gram(self._information, *steps, step_count)
         self._offer_inner_pause()
-        hessian[:known_count, :known_count] = window.reduce_gram(self._information)
+        weights = np.vstack([window.mode_products, *[part.rates_cps**2 for part in parts]])
+        sums = sum_information(self._information, weights)
+        hessian[:step_count, :step_count] = sums.take(window.gram_indexes)
+        self._offer_inner_pause()
         diagonal = hessian.ravel()[:: len(hessian) + 1]
         diagonal *= 1 + 1e-9
         diagonal += np.concatenate([1 / window.variances, *[part.precisions for part in parts]])
@@ -100,9 +104,9 @@ class SceneFit:
         if parts:  # their covariance needs only the trailing block of the factor
             whitener = lapack.dtrtri(factor[field_count:, field_count:], lower=True)[0]
             step, variances, first = step[field_count:], np.vecdot(whitener.T, whitener.T), 0
-            for part, row in zip(parts, first_rows, strict=False):
+            for part, row, gram in zip(parts, first_rows, sums[-len(parts) :], strict=False):
                 own = slice(first, first := first + len(part.rows))
-                shared = window, self._fitted, part, self._information, scores
+                shared = window, self._fitted, part, gram, scores
                 errors = whitener[:, own], variances[own]
                 self.posteriors.append(Posterior(*shared, step[own], *errors, slot_precisions[row]))
 
@@ -160,7 +164,7 @@ class SceneFit:
         window = copy.copy(self.window)
         window.information, window.scores, _ = _absorb_components(window, [*frozen.values()], [])
         self._offer_inner_pause()
-        window.gram, window.frozen = self.window.reduce_gram(window.information), list(frozen)
+        window.frozen = list(frozen)
         return window, [c for c in self.scene if c not in frozen]
 
     def project_templates(

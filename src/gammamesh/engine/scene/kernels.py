@@ -18,11 +18,39 @@ from gammamesh.engine.arrays import Floats, Indexes, compile_kernel
 
 DECAY, DIAGONAL, FIRST_TERM = range(3)
 
-NEGLIGIBLE_SHARE = 1e-6
-"""[spec] `sum_information` omits a slot's term if its trace is less than this share of that sum."""
-
 NEGLIGIBLE_NATS = 25.0
 """[spec] A hypothesis that trails the best one by more adds nothing to their sum."""
+
+
+@compile_kernel
+def add_products(out: Floats, factors: Floats, rows: Floats, first: int, stride: int) -> None:
+    """Add `factors[k]` x `rows[first + k * stride]` to `out` [slots], for each k.
+
+    Stores limit the speed of such a loop, so each pass adds up to four products.
+    """
+    index = 0
+    while index < len(factors):
+        row, count = first + index * stride, len(factors) - index
+        if count >= 4:
+            for slot in range(len(out)):
+                out[slot] += (
+                    factors[index, slot] * rows[row, slot]
+                    + factors[index + 1, slot] * rows[row + stride, slot]
+                    + factors[index + 2, slot] * rows[row + 2 * stride, slot]
+                    + factors[index + 3, slot] * rows[row + 3 * stride, slot]
+                )
+            index += 4
+        elif count >= 2:
+            for slot in range(len(out)):
+                out[slot] += (
+                    factors[index, slot] * rows[row, slot]
+                    + factors[index + 1, slot] * rows[row + stride, slot]
+                )
+            index += 2
+        else:
+            for slot in range(len(out)):
+                out[slot] += factors[index, slot] * rows[row, slot]
+            index += 1
 
 
 @compile_kernel
@@ -58,27 +86,26 @@ def multiply_steps(information: Floats, profile: Floats, scales: Floats) -> Floa
     """Return I a [bins, slots] for a = `profile` [bins] x `scales` [bins, or 1 for all, slots]."""
     _, bin_count, slot_count = information.shape
     decays, diagonal, last = information[DECAY], information[DIAGONAL], len(scales) - 1
+    terms = information[FIRST_TERM:].reshape(-1, slot_count)
     products, totals = np.empty((bin_count, slot_count)), np.zeros(slot_count)
+    factors = np.zeros((len(information) - FIRST_TERM, slot_count))
     for index in range(bin_count - 1, -1, -1):
         row, step = scales[min(index, last)], profile[index]
         for slot in range(slot_count):
             total = diagonal[index, slot] * step * row[slot] + decays[index, slot] * totals[slot]
             products[index, slot] = totals[slot] = total
-    totals[:] = 0
-    for index in range(1, bin_count):
-        row, step = scales[min(index - 1, last)], profile[index - 1]
-        for slot in range(slot_count):
-            totals[slot] = decays[index - 1, slot] * (totals[slot] + step * row[slot])
-            products[index, slot] += diagonal[index, slot] * totals[slot]
-    for term in information[FIRST_TERM:]:
-        totals[:] = 0
-        for index in range(bin_count):
-            row, step = scales[min(index, last)], profile[index]
-            for slot in range(slot_count if step != 0 else 0):
-                totals[slot] += term[index, slot] * step * row[slot]
-        for index in range(bin_count):
+        for term in range(len(factors) if step != 0 else 0):
             for slot in range(slot_count):
-                products[index, slot] -= term[index, slot] * totals[slot]
+                factors[term, slot] -= terms[term * bin_count + index, slot] * step * row[slot]
+    totals[:] = 0
+    has_stepped = False
+    for index in range(bin_count):
+        row, step = scales[min(index, last)], profile[index]
+        has_stepped |= step != 0
+        for slot in range(slot_count if has_stepped else 0):
+            products[index, slot] += diagonal[index, slot] * totals[slot]
+            totals[slot] = decays[index, slot] * (totals[slot] + step * row[slot])
+        add_products(products[index], factors, terms, index, bin_count)
     return products
 
 
@@ -136,13 +163,16 @@ def project_steps(values: Floats, profiles: Floats, rows: Indexes, columns: Floa
     """Return the product [parameters, slots] of each parameter's steps with `values` [bins, slots].
 
     The steps of parameter p are `profiles[rows[p]]` x `columns[p]`, with equal `rows` adjacent.
+    The leading `profiles` must be the identity matrix [bins, bins].
     """
     products, totals = np.empty(columns.shape), np.empty(columns.shape[1])
     for index in range(len(rows)):
-        if index == 0 or rows[index] != rows[index - 1]:
-            _sum_bins(profiles[rows[index]], values, totals)
+        row = rows[index]
+        if row >= len(values) and (index == 0 or row != rows[index - 1]):
+            _sum_bins(profiles[row], values, totals)
+        projections = values[row] if row < len(values) else totals
         for slot in range(len(totals)):
-            products[index, slot] = totals[slot] * columns[index, slot]
+            products[index, slot] = projections[slot] * columns[index, slot]
     return products
 
 
@@ -189,38 +219,28 @@ def sum_steps(profiles: Floats, rows: Indexes, columns: Floats, values: Floats) 
 
 
 @compile_kernel
-def sum_information(information: Floats, scales: Floats) -> Floats:
-    """Return the sum [bins, bins] of I over the slots, each times the square of its `scales`."""
+def sum_information(information: Floats, weights: Floats) -> Floats:
+    """Return the sums [sums, bins, bins] of I over the slots, times `weights` [sums, slots]."""
     _, bin_count, slot_count = information.shape
     decays, diagonal = information[DECAY], information[DIAGONAL]
-    total, weights, trace = np.empty((bin_count, bin_count)), np.empty(slot_count), 0.0
+    terms = information[FIRST_TERM:].reshape(-1, slot_count)
+    sums, rows = np.empty((len(weights), bin_count, bin_count)), np.empty((bin_count, slot_count))
+    factors, shares = np.empty((len(information) - FIRST_TERM, slot_count)), np.empty(slot_count)
     for index in range(bin_count):
-        for slot in range(slot_count):
-            weights[slot] = scales[slot] ** 2
+        shares[:] = 1
+        for term in range(len(factors)):
+            for slot in range(slot_count):
+                factors[term, slot] = -terms[term * bin_count + index, slot]
         for other in range(index, bin_count):
-            value = 0.0
             for slot in range(slot_count):
-                value += weights[slot] * diagonal[other, slot]
-                weights[slot] *= decays[other, slot]
-            total[index, other] = total[other, index] = value
-        trace += total[index, index]
-    vectors, count = np.empty((len(information) * slot_count, bin_count)), 0
-    for term in information[FIRST_TERM:]:
-        weights[:] = 0
-        for index in range(bin_count):
-            for slot in range(slot_count):
-                weights[slot] += term[index, slot] ** 2
-        for slot in range(slot_count):
-            if weights[slot] * scales[slot] ** 2 > NEGLIGIBLE_SHARE * trace:
-                for index in range(bin_count):
-                    vectors[count, index] = scales[slot] * term[index, slot]
-                count += 1
-    if count:
-        removed = np.dot(vectors[:count].T, vectors[:count])
-        for index in range(bin_count):
-            for other in range(bin_count):
-                total[index, other] -= removed[index, other]
-    return total
+                rows[other, slot] = shares[slot] * diagonal[other, slot]
+                shares[slot] *= decays[other, slot]
+            add_products(rows[other], factors, terms, other, bin_count)
+        block = np.dot(weights, rows[index:].T)
+        for row in range(len(weights)):
+            for other in range(index, bin_count):
+                sums[row, index, other] = sums[row, other, index] = block[row, other - index]
+    return sums
 
 
 @compile_kernel

@@ -14,12 +14,7 @@ import numpy as np
 from gammamesh.engine.arrays import Floats
 from gammamesh.engine.parameters import PARAMETERS
 from gammamesh.engine.scene.detectors import MAX_LEVEL_RATIO, Detectors
-from gammamesh.engine.scene.kernels import (
-    absorb_steps,
-    compute_gram,
-    compute_step_information,
-    reserve_terms,
-)
+from gammamesh.engine.scene.kernels import absorb_steps, compute_step_information, reserve_terms
 from gammamesh.engine.scene.priors import Priors
 from gammamesh.engine.scene.time_axis import TimeAxis
 
@@ -78,9 +73,9 @@ class Window:
 
     The first bin holds the rates before all changes. `excess_cps` [bins, slots] is what the scene
     adds, and sets only the variances and the mean rain. Parameter p of the rain field has the steps
-    `profiles[rows[p]]` x `columns[p]`, and the prior N(0, `variances[p]`). The lower triangle
-    of `gram` is the information of the leading ones, which are a step in one bin. The information
-    and the scores are given the `frozen` components too, if there are any.
+    `profiles[rows[p]]` x `columns[p]`, and the prior N(0, `variances[p]`). The leading ones are a
+    step in one bin. Their information is `sum_information` with the weights `mode_products`, at the
+    flat `gram_indexes`. The information and the scores are given any `frozen` components too.
     """
 
     def __init__(
@@ -132,17 +127,13 @@ class Window:
         self.profiles = np.vstack([np.eye(axis.bin_count), steps])
         self.columns = rain_modes[list(modes)]
         count = rows.index(axis.bin_count) if axis.bin_count in rows else len(rows)
-        self.gram = compute_gram(
-            self.information, self.profiles, self.rows[:count], self.columns[:count], 0
-        )[0]
-
-    def reduce_gram(self, information: Floats) -> Floats:
-        """Return `gram` given the terms that `information` has beyond those of this window."""
-        terms, count = information[len(self.information) :], len(self.gram)
-        vectors = terms.transpose(1, 0, 2).take(self.rows[:count], axis=0)
-        vectors *= self.columns[:count, None]
-        vectors = vectors.reshape(count, -1)
-        return self.gram - vectors @ vectors.T
+        step_rows, step_modes = self.rows[:count], np.array(modes[:count])
+        ones, others = np.tril_indices(step_modes.max() + 1)
+        self.mode_products = rain_modes[ones] * rain_modes[others]
+        pairs = np.empty((ones[-1] + 1,) * 2, np.int64)
+        pairs[ones, others] = pairs[others, ones] = np.arange(len(ones))
+        offsets = pairs[step_modes][:, step_modes] * axis.bin_count + step_rows[:, None]
+        self.gram_indexes = offsets * axis.bin_count + step_rows
 
     def _compute_weights(self, rates_cps: Floats, dry_cps: Floats) -> Floats:
         """Return the precision of each rate.

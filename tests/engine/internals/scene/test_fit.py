@@ -46,7 +46,7 @@ def test_kernels_equal_the_dense_normal_likelihood():
     )
     assert nats == pytest.approx(expected)
     dense = sums.T @ np.linalg.solve(widened, sums)
-    assert sum_information(information, np.array([2.0])) == pytest.approx(4 * dense)
+    assert sum_information(information, np.array([[4.0]]))[0] == pytest.approx(4 * dense)
     assert multiply_steps(information, np.ones(6), steps) == pytest.approx(dense @ steps)
     assert scores[:, 0] == pytest.approx(sums.T @ np.linalg.solve(widened, residuals))
 
