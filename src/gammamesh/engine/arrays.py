@@ -1,4 +1,4 @@
-"""Array types and the decorator of compiled kernels."""
+"""Array types, the decorator of compiled kernels, and a median for small arrays."""
 
 import numpy as np
 from numpy.typing import NDArray
@@ -23,3 +23,11 @@ NEVER_S = 2**62
 def compile_kernel(function: Function) -> Function:
     """Compile `function`. Its arguments must be finite."""
     return compile_cached(function, nogil=True, fastmath=True, error_model="numpy")
+
+
+def compute_medians(values: Floats) -> Floats:
+    """Return `np.median` of the last axis of `values`, which hold no NaN, without its overhead."""
+    count, ordered = values.shape[-1], np.sort(values)
+    if count == 0:
+        return np.full(values.shape[:-1], np.nan)
+    return (ordered[..., (count - 1) // 2] + ordered[..., count // 2]) / 2

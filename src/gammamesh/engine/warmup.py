@@ -12,6 +12,7 @@ from gammamesh.engine.scene.path import MOVING_SPREADS, build_moving_path
 from gammamesh.engine.scene.path_fit import PathFit, PathScene
 from gammamesh.engine.scene.path_window import PathWindow
 from gammamesh.engine.scene.priors import Kind
+from gammamesh.engine.scene.signatures import _evaluate_patch
 from gammamesh.engine.second_review import SecondReview
 from gammamesh.engine.tracking.course import Course
 from gammamesh.engine.tracking.passages import _add_passage
@@ -35,7 +36,8 @@ def compile_kernels() -> None:
     monitor.add_readings(*np.array([[0], [100], [30]]))
     monitor.advance(len(counts) - 1)
     _integrate_pairs(np.eye(1), np.ones(1))  # only a faint rise in dry weather reaches it
-    _find_best_pair(np.ones(1), np.eye(1), np.ones((1, 0)), np.ones(1))  # only a revision does
+    _find_best_pair(np.ones(1), np.eye(1), np.ones((0, 1)), np.ones(1))  # only a revision does
+    _evaluate_patch(np.ones((2, 1)), np.ones(1), 1.0, np.zeros(5))
     _score_blocks(np.zeros((1, 1)))  # only the long-term comparison reaches these
     _decode_pulses(np.zeros(1))
     compute_repeat_nats(30.0, 1)  # a cached kernel holds its callees, but Python also calls these

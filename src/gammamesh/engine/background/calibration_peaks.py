@@ -18,7 +18,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from gammamesh.engine.arrays import Floats, Indexes, Point
+from gammamesh.engine.arrays import Floats, Indexes, Point, compute_medians
 from gammamesh.engine.background.hot_spots import compute_log_ratios
 from gammamesh.engine.detection.hypotheses import sum_logs
 from gammamesh.engine.geometry import Geometry, build_grid
@@ -261,8 +261,9 @@ def _compute_densities(
     errors: Floats, variances: Floats, wide_fractions: Floats
 ) -> tuple[Floats, Floats]:
     """Return the normal and the wide part of the density of `errors`, up to a common factor."""
-    normal = (1 - wide_fractions) * np.exp(-0.5 * errors**2 / variances) / np.sqrt(variances)
-    wide = sum(share * np.exp(-0.5 * (errors / sd) ** 2) / sd for share, sd in WIDE_ERRORS)
+    squares = errors**2
+    normal = np.exp(squares / (-2 * variances)) * ((1 - wide_fractions) / np.sqrt(variances))
+    wide = sum(share / sd * np.exp(squares * (-0.5 / sd**2)) for share, sd in WIDE_ERRORS)
     return normal, wide_fractions * wide
 
 
@@ -281,11 +282,11 @@ def _integrate_shapes(
 
     likeliest = np.argsort(-siting.log_weights, kind="stable")[:1]
     errors = logs - shapes
-    log_backgrounds = np.median(errors, axis=1, keepdims=True)
+    log_backgrounds = compute_medians(errors)[:, None]
     for _ in range(ITERATION_COUNT):
         normal, wide = compute_parts(errors - log_backgrounds, source_fractions, likeliest)
         shares = weights * normal / (normal + wide) + 1e-12
-        log_backgrounds = np.average(errors, axis=1, weights=shares, keepdims=True)
+        log_backgrounds = (np.vecdot(errors, shares) / shares.sum(axis=1))[:, None]
     errors -= log_backgrounds
     nats = np.log(sum(compute_parts(errors, source_fractions, likeliest))) @ weights
     best, rows = nats.argmax(), np.arange(len(siting.sds))

@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from gammamesh.engine.arrays import Floats
+from gammamesh.engine.arrays import Floats, compute_medians
 from gammamesh.engine.geometry import Geometry
 
 NEIGHBOR_COUNT = 16
@@ -22,10 +22,10 @@ def compute_log_ratios(geometry: Geometry, levels_cps: Floats) -> tuple[Floats, 
     `levels_cps` are those of nominal detectors. One of 0 is unlearned, and has a log ratio of 0.
     """
     is_learned = levels_cps > 0
-    logs = np.log(np.where(is_learned, levels_cps, np.median(levels_cps[is_learned])))
-    medians = np.median(logs[geometry.nearest_slots[:, :NEIGHBOR_COUNT]], axis=1)
+    logs = np.log(np.where(is_learned, levels_cps, compute_medians(levels_cps[is_learned])))
+    medians = compute_medians(logs[geometry.nearest_slots[:, :NEIGHBOR_COUNT]])
     log_ratios = (logs - medians) * is_learned
-    return log_ratios, MAD_TO_SD * float(np.median(np.abs(log_ratios[is_learned])))
+    return log_ratios, MAD_TO_SD * float(compute_medians(np.abs(log_ratios[is_learned])))
 
 
 def find_hot_spots(geometry: Geometry, levels_cps: Floats) -> tuple[int, ...]:

@@ -11,7 +11,7 @@ import numpy as np
 
 from gammamesh.engine.arrays import NEVER_S, Flags, Floats, Indexes
 from gammamesh.engine.background import smoother
-from gammamesh.engine.background.changes import Change, ChangeKind, find_bins
+from gammamesh.engine.background.changes import Change, ChangeKind
 from gammamesh.engine.background.smoother import FIELD, LEVEL, P_LL, P_LR, P_RR, REFERENCE, RESPONSE
 from gammamesh.engine.parameters import PARAMETERS
 
@@ -26,11 +26,12 @@ def build_source_masks(changes: Iterable[Change], edges_s: Indexes, state: Float
     excess e and a dry field of d cps. Shares are relative to their mean, so that the field is still
     fitted where a hotspot reaches every slot.
     """
-    squares = np.zeros((len(edges_s) - 1, state.shape[1]))
-    for change in changes:
-        if change.kind is ChangeKind.SOURCE:
-            end_s = NEVER_S if change.end is None else change.end[1]
-            squares[find_bins(edges_s, (change.start[0], end_s))] += change.excess**2
+    sources = [change for change in changes if change.kind is ChangeKind.SOURCE]
+    starts_s = [change.start[0] for change in sources]
+    ends_s = [NEVER_S if change.end is None else change.end[1] for change in sources]
+    is_present = (edges_s[1:, None] > starts_s) & (edges_s[:-1, None] < ends_s)
+    excesses = np.array([change.excess for change in sources]).reshape(-1, state.shape[1])
+    squares = is_present.astype(float) @ excesses**2
     shares = 1 / (1 + squares / (PARAMETERS.dry_field * state[REFERENCE] + 1e-9) ** 2)
     masks: Floats = np.maximum(1 - shares / shares.mean(axis=1, keepdims=True), 0)
     return masks

@@ -52,6 +52,8 @@ def reset_superseded_slots(state: EngineState, layout: RegionLayout) -> None:
     It would count as a silent detector, and its background would be stale if it reported again.
     """
     specs, is_learned = layout.detectors, state.prior[REFERENCE] > 0
+    if not any(spec.retired for spec in specs):
+        return
     learned = [(slot, specs[slot]) for slot in np.flatnonzero(is_learned).tolist()]
     scored_ids = {spec.id for _, spec in learned if not spec.retired}
     if slots := [

@@ -12,7 +12,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from gammamesh.engine.arrays import Flags, Floats, Indexes, compile_kernel
+from gammamesh.engine.arrays import NEVER_S, Flags, Floats, Indexes, compile_kernel, compute_medians
 from gammamesh.engine.background import smoother
 from gammamesh.engine.background.changes import Change, ChangeKind
 from gammamesh.engine.background.hot_spots import NEIGHBOR_COUNT, compute_log_ratios
@@ -165,7 +165,7 @@ def _draw_similar_shapes(shape: Floats) -> Floats:
 def compute_common_ratios(levels_cps: Floats, references_cps: Floats) -> Floats:
     """Return the common drift of `levels_cps` [..., slots], as a factor. A cover is not drift."""
     is_learned = references_cps > 0
-    medians = np.median(levels_cps[..., is_learned] / references_cps[is_learned], axis=-1)
+    medians = compute_medians(levels_cps[..., is_learned] / references_cps[is_learned])
     return np.where(medians > 1 - COVER_FRACTION, medians, 1.0)
 
 
@@ -208,12 +208,13 @@ def find_open_levels(
     relative_sds = _compute_level_sds(states, dry_fields) / (references_cps + 1e-9)
     ratios -= MIN_DEFICIT_SD_COUNT * np.maximum(relative_sds - PARAMETERS.open_level_sd, 0)
     ratios[weathers[:, smoother.PEAK] > PARAMETERS.dry_field] = 0
-    for change in changes:
-        if change.kind is ChangeKind.SOURCE:
-            is_present = edges_s > change.start[0]
-            is_present &= change.end is None or edges_s <= change.end[1]
-            is_lifted = change.excess > PARAMETERS.open_level_sd * references_cps
-            ratios[np.ix_(is_present, is_lifted)] = 0
+    if sources := [change for change in changes if change.kind is ChangeKind.SOURCE]:
+        starts_s = [change.start[0] for change in sources]
+        ends_s = [NEVER_S if change.end is None else change.end[1] for change in sources]
+        is_present = (edges_s[:, None] > starts_s) & (edges_s[:, None] <= ends_s)
+        excesses = np.array([change.excess for change in sources])
+        is_lifted = excesses > PARAMETERS.open_level_sd * references_cps
+        ratios[np.matmul(is_present, is_lifted, dtype=np.float32) > 0] = 0
     peaks = np.minimum(ratios.max(axis=0), MAX_OPEN_RATIO)
     is_higher = peaks > 1 + MIN_DEFICIT_SD_COUNT * PARAMETERS.open_level_sd
     return references_cps * np.where(is_higher, peaks, 1)

@@ -68,7 +68,7 @@ class PulseSearch:
             is_on = _fold_pulses(series[cell], frequencies_hz[powers[cell].argmax()])
             if _is_recurrent(series[cell], is_on) and not _has_step(series[cell]):
                 yield Pulses(point, is_on, _FOLDING_NATS)
-        block_nats = _score_blocks(series)
+        block_nats = _score_blocks(_compute_ratios(series))
         capped_nats = block_nats.clip(max=MAX_BLOCK_SHARE * self._min_nats).sum(axis=1)
         for cell, point in self._list_peaks(block_nats.sum(axis=1), capped_nats >= self._min_nats):
             if not _has_step(series[cell]):
@@ -96,45 +96,54 @@ class PulseSearch:
 
 def _standardize_counts(counts: Counts) -> tuple[Floats, Floats]:
     """Return the z [slots, seconds] against a moving mean, and each slot's standard deviation."""
-    values, is_read = counts.T.clip(0).astype(float), (counts.T >= 0).astype(float)
-    shares = uniform_filter1d(is_read, BLOCK_S).clip(1 / BLOCK_S)
-    errors = (values - uniform_filter1d(values, BLOCK_S) / shares) * is_read
-    squares = np.maximum((errors**2).sum(axis=1), values.sum(axis=1))
+    by_slot = np.ascontiguousarray(counts.T)
+    values, is_read = by_slot.clip(0).astype(float), by_slot >= 0
+    means_cps, has_gaps = uniform_filter1d(values, BLOCK_S), ~is_read.all(axis=1)
+    shares = uniform_filter1d(is_read[has_gaps].astype(float), BLOCK_S)
+    means_cps[has_gaps] /= shares.clip(1 / BLOCK_S)
+    errors = np.where(is_read, values - means_cps, 0.0)
+    squares = np.maximum(np.vecdot(errors, errors), values.sum(axis=1))
     sds_cps = np.where(squares > 0, np.sqrt(squares / is_read.sum(axis=1).clip(1)), np.inf)
     sigmas = errors / sds_cps[:, None]
-    sigmas -= is_read * sigmas.sum(axis=0) / is_read.sum(axis=0).clip(1)
-    return np.ascontiguousarray(sigmas), sds_cps
+    means = sigmas.sum(axis=0) / is_read.sum(axis=0).clip(1)
+    return np.subtract(sigmas, means, out=sigmas, where=is_read), sds_cps
+
+
+def _compute_ratios(sigmas: Floats) -> Floats:
+    """Return the likelihood ratio of each of `sigmas` within a pulse."""
+    exponents = PULSE_SIGMAS * sigmas
+    exponents -= PULSE_SIGMAS**2 / 2
+    return np.exp(exponents, out=exponents)
 
 
 @compile_kernel
-def _filter_states(sigmas: Floats, priors: Floats) -> float:
-    """Return the nats of pulses in `sigmas`. `priors` gets P(on), given the earlier seconds."""
-    on, ratio, nats = ON_S / (ON_S + OFF_S), 1.0, 0.0
-    for second in range(len(sigmas)):
-        priors[second] = on
-        joint = on * math.exp(PULSE_SIGMAS * (sigmas[second] - PULSE_SIGMAS / 2))
-        total = joint + 1 - on
-        on, ratio = 1 / OFF_S + joint / total * (1 - 1 / ON_S - 1 / OFF_S), ratio * total
-        if ratio > 1e100:
-            nats, ratio = nats + math.log(ratio), 1.0
-    return nats + math.log(ratio)
+def _filter_states(ratios: Floats, priors: Floats) -> float:
+    """Return the nats of pulses in `ratios`. `priors` gets P(on), given the earlier seconds."""
+    on, off, nats = ON_S / (ON_S + OFF_S), OFF_S / (ON_S + OFF_S), 0.0
+    for second in range(len(ratios)):
+        priors[second], joint = on / (on + off), on * ratios[second]
+        on, off = joint * (1 - 1 / ON_S) + off / OFF_S, joint / ON_S + off * (1 - 1 / OFF_S)
+        total = on + off
+        if total > 1e100:
+            nats, on, off = nats + math.log(total), on / total, off / total
+    return nats + math.log(on + off)
 
 
 @compile_kernel
-def _score_blocks(series: Floats) -> Floats:
-    """Return the nats [cells, blocks] of pulses in `series` [cells, seconds]."""
-    nats, priors = np.zeros((len(series), series.shape[1] // BLOCK_S)), np.empty(BLOCK_S)
-    for cell in range(len(series)):
+def _score_blocks(ratios: Floats) -> Floats:
+    """Return the nats [cells, blocks] of pulses in `ratios` [cells, seconds]."""
+    nats, priors = np.zeros((len(ratios), ratios.shape[1] // BLOCK_S)), np.empty(BLOCK_S)
+    for cell in range(len(ratios)):
         for block in range(nats.shape[1]):
-            nats[cell, block] = _filter_states(series[cell][block * BLOCK_S :][:BLOCK_S], priors)
+            nats[cell, block] = _filter_states(ratios[cell][block * BLOCK_S :][:BLOCK_S], priors)
     return nats
 
 
 def _decode_pulses(sigmas: Floats) -> Flags:
     """Return the seconds of `sigmas` that are more likely on than off. The chain is reversible."""
     forward, backward = np.empty((2, len(sigmas)))
-    _filter_states(sigmas, forward)
-    _filter_states(sigmas[::-1].copy(), backward)
+    _filter_states(_compute_ratios(sigmas), forward)
+    _filter_states(_compute_ratios(sigmas[::-1]), backward)
     log_odds = logit(forward) + logit(backward[::-1]) - math.log(ON_S / OFF_S)
     is_on: Flags = log_odds + PULSE_SIGMAS * (sigmas - PULSE_SIGMAS / 2) > 0
     return is_on
@@ -150,9 +159,10 @@ def _sum_harmonics(series: Floats) -> tuple[Floats, Floats]:
     pairs = (series[:, :-1:2] + series[:, 1::2]).astype(np.float32)
     spectra = fft.rfft(pairs, length_s // 2)
     powers = (spectra.real**2 + spectra.imag**2) / series.shape[1]
-    indexes = np.arange(length_s // MAX_PERIOD_S, length_s // MIN_PERIOD_S)
-    harmonics = [powers[:, order * indexes] for order in range(1, HARMONIC_COUNT + 1)]
-    return indexes / length_s, np.sum(harmonics, axis=0)
+    first, end = length_s // MAX_PERIOD_S, length_s // MIN_PERIOD_S
+    orders = range(1, HARMONIC_COUNT + 1)
+    harmonics = [powers[:, order * first : order * end : order] for order in orders]
+    return np.arange(first, end) / length_s, np.sum(harmonics, axis=0)
 
 
 def _fold_pulses(sigmas: Floats, frequency_hz: float) -> Flags:

@@ -10,6 +10,8 @@ below it is equally likely, so only the detectors farther out locate the source.
 
 import math
 
+import numpy as np
+
 from gammamesh.engine.arrays import Floats, compile_kernel
 from gammamesh.engine.counters.overload import LINEAR_FRACTION
 
@@ -27,47 +29,55 @@ MAX_DETERMINANT = 1e200
 
 @compile_kernel
 def _score_strength(
-    strength: float, responses: Floats, slots: Floats, ceiling: float
+    strength: float, responses: Floats, slots: Floats, ceiling: float, variances: Floats
 ) -> tuple[float, float, float]:
-    """Return the log likelihood of `strength`, and the weighted fit that improves on it.
+    """Return the squared errors of `strength`, and the weighted fit that improves on it.
 
-    The rows of `slots` are the excess, variance, share, scatter and overload rate.
+    The rows of `slots` are the excess, variance, share, scatter and overload rate. The errors'
+    `variances` [slots] are filled. The loop has no branch, so that it vectorizes.
     """
-    squares = log_determinant = score = 0.0
-    determinant, information = 1.0, 1e-40
+    squares, score, information = 0.0, 0.0, 1e-40
+    uniform_variance = UNIFORM_VARIANCE * (CEILING_SPAN * ceiling) ** 2
     for slot in range(len(responses)):
         excess, noise, response = slots[0, slot], slots[1, slot], responses[slot]
         model = strength * response
         spread = slots[3, slot] * 0.5 * (model + max(excess, 0.0))
         variance = noise + model * slots[2, slot] + spread * spread
-        weight = response / variance
-        if 0 < LINEAR_FRACTION * ceiling < model:
-            variance, weight = (
-                noise + UNIFORM_VARIANCE * (CEILING_SPAN * ceiling) ** 2,
-                weight / 1e6,
-            )
-        elif model > slots[4, slot] and model > 2 * excess:
-            squares += OVERLOAD_SQUARES
-            variance, weight = noise + (model / 2) ** 2, weight / 1e6
-        else:
-            squares += (excess - model) ** 2 / variance
+        is_clipped = (ceiling > 0) & (LINEAR_FRACTION * ceiling < model)
+        is_overloaded = (model > slots[4, slot]) & (model > 2 * excess)
+        precision = 1 / variance
+        square = OVERLOAD_SQUARES if is_overloaded else (excess - model) ** 2 * precision
+        squares += 0.0 if is_clipped else square
+        variance = noise + (model / 2) ** 2 if is_overloaded else variance
+        variances[slot] = noise + uniform_variance if is_clipped else variance
+        weight = response * precision * (1e-6 if is_clipped | is_overloaded else 1.0)
         score += weight * excess
         information += weight * response
-        determinant *= variance / noise
-        if determinant > MAX_DETERMINANT:
-            log_determinant += math.log(determinant)
-            determinant = 1.0
-    nats = -0.5 * (squares + log_determinant + math.log(determinant))
-    return nats, max(score / information, 0.0), information
+    return squares, max(score / information, 0.0), information
 
 
 @compile_kernel
-def _find_start(responses: Floats, slots: Floats, ceiling: float) -> float:
+def _compute_nats(
+    strength: float, responses: Floats, slots: Floats, ceiling: float, variances: Floats
+) -> float:
+    """Return the log likelihood of `strength`. The arguments are those of `_score_strength`."""
+    total, determinant = _score_strength(strength, responses, slots, ceiling, variances)[0], 1.0
+    for slot in range(len(responses)):
+        variances[slot] /= slots[1, slot]
+    for ratio in variances:
+        determinant *= ratio
+        if determinant > MAX_DETERMINANT:
+            total, determinant = total + math.log(determinant), 1.0
+    return -0.5 * (total + math.log(determinant))
+
+
+@compile_kernel
+def _find_start(responses: Floats, slots: Floats, ceiling: float, variances: Floats) -> float:
     """Return a first strength: with a ceiling the best of a series, else a weighted mean."""
     if ceiling > 0:
         best, best_nats, strength = 0.0, -1e300, ceiling / responses.max()
         for _ in range(START_COUNT):
-            nats = _score_strength(strength, responses, slots, ceiling)[0]
+            nats = _compute_nats(strength, responses, slots, ceiling, variances)
             best, best_nats = (strength, nats) if nats > best_nats else (best, best_nats)
             strength *= START_RATIO
         return best
@@ -89,10 +99,11 @@ def fit_strengths(responses: Floats, slots: Floats, ceiling: float, out: Floats)
     `responses` is [points, slots], and `slots` is as for `_score_strength`. `ceiling` is the
     highest excess that a counter can show, or 0 if there is none.
     """
+    variances = np.empty(responses.shape[1])
     for point in range(len(responses)):
         row = responses[point]
-        strength, information = _find_start(row, slots, ceiling), 0.0
+        strength, information = _find_start(row, slots, ceiling, variances), 0.0
         for _ in range(ITERATION_COUNT - 1):
-            _, strength, information = _score_strength(strength, row, slots, ceiling)
-        out[0, point] = _score_strength(strength, row, slots, ceiling)[0]
+            _, strength, information = _score_strength(strength, row, slots, ceiling, variances)
+        out[0, point] = _compute_nats(strength, row, slots, ceiling, variances)
         out[1, point], out[2, point] = strength, information

@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from gammamesh.engine.arrays import Counts, Floats, compile_kernel
+from gammamesh.engine.arrays import Counts, Floats, compile_kernel, compute_medians
 from gammamesh.engine.parameters import PARAMETERS
 from gammamesh.model.reading import NO_READING
 
@@ -31,7 +31,7 @@ def compute_traffic_dispersion(levels_cps: Floats) -> Floats:
     already allow for it at a typical one.
     """
     ratios: Floats = 1 + TRAFFIC_VARIANCE_S * levels_cps
-    return np.maximum(ratios / np.median(ratios), 1)
+    return np.maximum(ratios / compute_medians(ratios), 1)
 
 
 def compute_shadow_sd(rates_cps: Floats, duration_s: int | Floats) -> Floats:

@@ -255,7 +255,7 @@ class Component(Struct, frozen=True, eq=False, kw_only=True, omit_defaults=True)
             anchors = [c for c in anchors if max(c.log_levels.tolist()) > own]
         else:
             anchors += itertools.takewhile(lambda other: other is not self, others)
-        anchors_s = tuple([start_s for other in anchors for start_s, _ in other.changes])
+        anchors_s = tuple(sorted([start_s for other in anchors for start_s, _ in other.changes]))
         priors = get_timing_priors(
             window, self.kind, self.changes, index, anchors_s if is_arrival else None
         )
@@ -287,12 +287,14 @@ class Component(Struct, frozen=True, eq=False, kw_only=True, omit_defaults=True)
         """
         window, part = posterior.window, posterior.linearization
         count = 0 if self.members else len(self.shape)
-        shape, log_levels = self.shape.copy(), self.log_levels.copy()
         values, max_move_m = posterior.step.tolist(), self._get_max_move_m(window.detectors)
         move = math.hypot(*values[:2]) / max_move_m if count else 0.0
-        step = posterior.step * (damping / max(1, move, *map(abs, values[min(count, 2) :])))
-        shape[:count] += step[:count]
-        log_levels[log_levels > ABSENT] += step[count:]
+        scale = damping / max(1, move, *map(abs, values[min(count, 2) :]))
+        shape = self.shape + scale * posterior.step[:count] if count else self.shape
+        steps = iter(values[count:])
+        log_levels = [
+            x + scale * next(steps) if x > ABSENT else x for x in self.log_levels.tolist()
+        ]
 
         observed, expected = sum_scatter(
             part.rates_cps, part.profiles[0], posterior.scores, posterior.precisions
@@ -310,7 +312,7 @@ class Component(Struct, frozen=True, eq=False, kw_only=True, omit_defaults=True)
         return replace(
             self,
             shape=shape,
-            log_levels=log_levels,
+            log_levels=np.array(log_levels),
             beam_sd=min(beam_sd, MAX_BEAM_SD),
             scatter_sd=min(math.sqrt(variance), MAX_SCATTER_SD),
         ).clip_parameters()

@@ -6,7 +6,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from gammamesh.engine.arrays import Floats, Point
+from gammamesh.engine.arrays import Floats, Point, compute_medians
 from gammamesh.engine.geometry import Geometry
 
 RAIN_DEGREE = 4
@@ -49,7 +49,7 @@ class Detectors:
         self.points_m, self.coordinates = geometry.positions[:, :2], geometry.positions.T.copy()
         self.is_used = background.dry_cps > 0
         nominal_cps = (background.dry_cps / geometry.efficiency)[self.is_used]
-        self.typical_cps = float(np.median(nominal_cps)) * geometry.efficiency
+        self.typical_cps = float(compute_medians(nominal_cps)) * geometry.efficiency
         self.dry_cps = np.where(self.is_used, background.dry_cps, self.typical_cps)
         self.levels_cps = np.minimum(self.dry_cps, MAX_LEVEL_RATIO * self.typical_cps)
         self.responses_cps = np.where(self.is_used, background.responses_cps, self.typical_cps)

@@ -42,6 +42,9 @@ MIN_DAMPING = 0.2
 HOPELESS_FACTOR, HOPELESS_NATS = 3.0, 3.0
 """[tuned] A fit ends if this multiple of its expected gain, and this much more, is too little."""
 
+MIN_PRECISION = 1e-12
+"""[spec] The least information of a template whose highest value is 1."""
+
 
 class SceneFit:
     """`nats` is the log posterior of `scene`, up to a constant of `window`.
@@ -168,7 +171,11 @@ class SceneFit:
         return window, [c for c in self.scene if c not in frozen]
 
     def project_templates(
-        self, templates: Floats | Singles, index: int, slots: Indexes | slice = slice(None)
+        self,
+        templates: Floats | Singles,
+        index: int,
+        slots: Indexes | slice = slice(None),
+        min_precisions: Floats | float = MIN_PRECISION,
     ) -> tuple[Floats, Floats]:
         """Return the score and the information of each of `templates` as a step at bin `index`.
 
@@ -177,19 +184,21 @@ class SceneFit:
         """
         if index not in self._leakages:
             self._leakages[index] = self._compute_leakage(self.window.profiles[index])
-        precisions, leakage = self._leakages[index]
-        leaked = templates @ leakage[slots].astype(templates.dtype, copy=False)
-        precisions = templates**2 @ precisions[slots].astype(templates.dtype, copy=False)
-        precisions = np.maximum(precisions - np.vecdot(leaked, leaked), 1e-12, dtype=float)
+        precisions, leakage = (part[slots] for part in self._leakages[index])
+        if leakage.shape[1] > len(leakage) < len(templates):  # the slots' information is smaller
+            information = np.diag(precisions) - leakage @ leakage.T
+            totals = np.vecdot(templates @ information.astype(templates.dtype), templates)
+        else:
+            leaked = templates @ leakage.astype(templates.dtype, copy=False)
+            totals = templates**2 @ precisions.astype(templates.dtype) - np.vecdot(leaked, leaked)
         scores = templates @ self.scores[index, slots].astype(templates.dtype, copy=False)
-        return scores.astype(float, copy=False), precisions
+        return scores.astype(float, copy=False), np.maximum(totals, min_precisions, dtype=float)
 
     def compute_gram(self, templates: Floats, profile: Floats) -> tuple[Floats, Floats]:
         """Return the scores of `templates` with the steps `profile`, and their information."""
         precisions, leakage = self._compute_leakage(profile)
-        leaked = templates @ leakage
-        gram = templates * precisions @ templates.T - leaked @ leaked.T
-        return templates @ (profile @ self.scores), gram
+        information = np.diag(precisions) - leakage @ leakage.T
+        return templates @ (profile @ self.scores), templates @ information @ templates.T
 
     def _compute_leakage(self, profile: Floats) -> tuple[Floats, Floats]:
         """Return p [slots] and L [slots, parameters] of further steps `profile`.
@@ -236,7 +245,7 @@ def fit_scene(
         if fit.pending_nats < CONVERGED_NATS and fit.is_timed and is_scaled:
             break
         previous_nats, fit = fit.nats, SceneFit(window, updated)
-        best = max(best, fit, key=lambda item: item.nats)
+        best = fit if fit.nats > best.nats else best
         damping *= 1 if fit.nats > previous_nats else 0.5
         iteration_count -= fit.nats > previous_nats or iteration_count > 1
         change_nats = abs(fit.nats - previous_nats)

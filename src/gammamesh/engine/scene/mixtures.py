@@ -5,6 +5,7 @@ fault to three. This is best-subset regression on a grid of positions, by exhaus
 pairs. It is linear, so it costs about as much as a few fits.
 """
 
+import functools
 import itertools
 from collections.abc import Iterator
 from typing import NamedTuple
@@ -15,6 +16,8 @@ from gammamesh.engine.arrays import Floats, compile_kernel
 
 MIN_INDEPENDENT_SHARE = 1e-4
 """[spec] Of a template's information: with less beside the others, its level is undetermined."""
+
+Rows = tuple[int, ...]
 
 
 class Mixture(NamedTuple):
@@ -31,29 +34,34 @@ def list_mixtures(scores: Floats, gram: Floats, costs: Floats) -> Iterator[Mixtu
     Levels a have the log likelihood a' `scores` - a' `gram` a / 2. A template costs `costs` nats.
     """
 
-    def fit_levels(rows: list[int]) -> Floats:
-        return np.asarray(np.linalg.solve(gram[np.ix_(rows, rows)], scores[rows]))
+    def fit_levels(rows: Rows) -> Floats:
+        return np.asarray(np.linalg.solve(gram.take(rows, 0).take(rows, 1), scores.take(rows)))
 
-    def evaluate_rows(rows: list[int]) -> float:
+    @functools.cache
+    def evaluate_rows(rows: Rows) -> float:
         levels = fit_levels(rows)
-        return levels @ scores[rows] / 2 - costs[rows].sum() if levels.min() > 0 else -np.inf
+        nats = levels @ scores.take(rows) / 2 - costs.take(rows).sum()
+        return float(nats) if levels.min() > 0 else -np.inf
 
-    def add_pair(rows: list[int]) -> list[int]:
-        factor = np.linalg.cholesky(gram[np.ix_(rows, rows)])
-        leakage = np.ascontiguousarray(np.linalg.solve(factor, gram[rows]).T)
-        residuals = scores - leakage @ np.linalg.solve(factor, scores[rows])
+    @functools.cache
+    def add_pair(rows: Rows) -> Rows:
+        indexes = np.array(rows, np.int64)
+        factor = np.linalg.cholesky(gram[indexes][:, indexes])
+        leakage = np.ascontiguousarray(np.linalg.solve(factor, gram[indexes]))
+        residuals = scores - np.linalg.solve(factor, scores[indexes]) @ leakage
         first, second = _find_best_pair(residuals, gram, leakage, costs)
-        return [*rows, first, second] if first != second else rows
+        return (*rows, first, second) if first != second else rows
 
     gains = scores.clip(0) ** 2 / gram.diagonal().clip(1e-12) / 2 - costs
-    rows, previous_nats = [int(gains.argmax())], 0.0
+    rows: Rows = (int(gains.argmax()),)
+    previous_nats = 0.0
     while gains.max() > 0 and (nats := evaluate_rows(rows)) > previous_nats:
-        yield Mixture(rows, fit_levels(rows), nats - previous_nats)
+        yield Mixture(list(rows), fit_levels(rows), nats - previous_nats)
         count, previous_nats = len(rows), nats
-        grown = [add_pair(list(kept)) for kept in itertools.combinations(rows, count - 1)]
+        grown = map(add_pair, itertools.combinations(rows, count - 1))
         rows = max([rows, *(item for item in grown if len(item) > count)], key=evaluate_rows)
         for kept in itertools.combinations(range(len(rows)), count - 1) if count > 1 else ():
-            exchanged = add_pair([rows[index] for index in kept])
+            exchanged = add_pair(tuple(rows[index] for index in kept))
             if len(exchanged) == len(rows):
                 rows = max(rows, exchanged, key=evaluate_rows)
 
@@ -64,27 +72,34 @@ def _find_best_pair(
 ) -> tuple[int, int]:
     """Return the two templates that gain most with positive levels, or (0, 0) if none do.
 
-    Their information is `gram` less the products of their `leakage` [templates, other levels].
+    Their information is `gram` less the products of their `leakage` [other levels, templates].
     """
-    precisions = np.empty(len(scores))
+    diagonal, precisions = np.empty(len(scores)), np.empty(len(scores))
     for row in range(len(scores)):
-        precisions[row] = gram[row, row]
-        for index in range(leakage.shape[1]):
-            precisions[row] -= leakage[row, index] ** 2
-    best_nats, best = 0.0, (0, 0)
+        diagonal[row] = precisions[row] = gram[row, row]
+        for index in range(len(leakage)):
+            precisions[row] -= leakage[index, row] ** 2
+    best_nats, best, shared, nats = 0.0, (0, 0), np.empty(len(scores)), np.empty(len(scores))
     for row in range(len(scores)):
-        for other in range(row if precisions[row] > 0 else 0):
-            shared = gram[row, other]
-            for index in range(leakage.shape[1]):
-                shared -= leakage[row, index] * leakage[other, index]
-            determinant = precisions[row] * precisions[other] - shared**2
-            level = precisions[other] * scores[row] - shared * scores[other]
-            other_level = precisions[row] * scores[other] - shared * scores[row]
-            is_determined = (
-                determinant > MIN_INDEPENDENT_SHARE * gram[row, row] * gram[other, other]
-            )
-            if is_determined and level > 0 and other_level > 0:
-                nats = (level * scores[row] + other_level * scores[other]) / (2 * determinant)
-                if nats - costs[row] - costs[other] > best_nats:
-                    best_nats, best = nats - costs[row] - costs[other], (row, other)
+        score, precision, cost = scores[row], precisions[row], costs[row]
+        count, floor = row if precision > 0 else 0, MIN_INDEPENDENT_SHARE * diagonal[row]
+        for other in range(count):
+            shared[other] = gram[row, other]
+        for index in range(len(leakage)):
+            factor = leakage[index, row]
+            for other in range(count):
+                shared[other] -= factor * leakage[index, other]
+        better_count = 0
+        for other in range(count):  # without branches, so that it vectorizes
+            determinant = precision * precisions[other] - shared[other] ** 2
+            level = precisions[other] * score - shared[other] * scores[other]
+            other_level = precision * scores[other] - shared[other] * score
+            is_valid = (determinant > floor * diagonal[other]) & (level > 0) & (other_level > 0)
+            gain = (level * score + other_level * scores[other]) / (2 * max(determinant, 1e-300))
+            gain -= cost + costs[other]
+            nats[other] = gain if is_valid else 0.0
+            better_count += nats[other] > best_nats
+        for other in range(count if better_count else 0):
+            if nats[other] > best_nats:
+                best_nats, best = nats[other], (row, other)
     return best

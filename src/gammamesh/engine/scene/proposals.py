@@ -13,7 +13,7 @@ from gammamesh.engine.arrays import Flags, Floats, Indexes, Point, Singles
 from gammamesh.engine.geometry import Geometry, build_grid
 from gammamesh.engine.scene.components import Component, build_source
 from gammamesh.engine.scene.detectors import MAX_OUTSIDE_NATS
-from gammamesh.engine.scene.fit import SceneFit
+from gammamesh.engine.scene.fit import MIN_PRECISION, SceneFit
 from gammamesh.engine.scene.mixtures import list_mixtures
 from gammamesh.engine.scene.priors import ABSENT, Kind
 from gammamesh.engine.scene.signatures import (
@@ -193,11 +193,11 @@ class Proposer:
         cells_m = peak.point + self._geometry.spacing_m * _OFFSETS
         if kind is Kind.SOURCE:
             cells_m = np.vstack([cells_m, self._distant_cells_m])
-        family = self._build_templates(fit, kind, cells_m)
-        templates = family.reshape(-1, family.shape[-1])
-        sizes = templates.max(axis=1) + 1e-300  # a distant source's template is tiny
-        scores, precisions = fit.project_templates(templates / sizes[:, None], peak.bin_index)
-        scores, precisions = scores * sizes, precisions * sizes**2 + 1e-300
+        family, slots = self._build_templates(fit, kind, cells_m)
+        templates = family.reshape(-1, len(slots))
+        floors = MIN_PRECISION * templates.max(axis=1) ** 2  # a distant source's template is tiny
+        scores, precisions = fit.project_templates(templates, peak.bin_index, slots, floors)
+        precisions += 1e-300
         scores *= sign
         is_distant = np.arange(len(templates)) % len(cells_m) >= len(_OFFSETS)
         gains, levels = scores.clip(0) ** 2 / precisions / 2, (scores / precisions).clip(1e-3)
@@ -210,7 +210,7 @@ class Proposer:
         terms += [LOG_RADII[variant], *0 * PATCH_SDS[kind][1:]] if kind in RADII_SPACINGS else []
         is_arrival = not terms or (sign > 0) != (kind is Kind.SHADOW)
         time_s = window.axis.edges_s.item(peak.bin_index)
-        members = [] if terms else np.flatnonzero(templates[best]).tolist()
+        members = [] if terms else slots[templates[best] != 0].tolist()
         point_m = window.detectors.points_m[members].mean(axis=0) if members else cells_m[cell]
         component = Component(
             kind=kind,
@@ -290,28 +290,37 @@ class Proposer:
         gain_nats = GATE_FACTOR * gains[best] + prior.relief_nats[1] - prior.arrival_nats
         return [Proposal(gain_nats, [*fit.scene, beam])]
 
-    def _build_templates(self, fit: SceneFit, kind: Kind, cells_m: Floats) -> Floats:
-        """Return the magnitudes [variants, cells, slots] of the signatures of `kind`."""
+    def _build_templates(
+        self, fit: SceneFit, kind: Kind, cells_m: Floats
+    ) -> tuple[Floats, Indexes]:
+        """Return the magnitudes [variants, cells, slots] of the signatures of `kind`, and `slots`.
+
+        They are 0 at all other slots.
+        """
         geometry, detectors = self._geometry, fit.window.detectors
+        slots = np.arange(geometry.slot_count)
         if kind is Kind.SOURCE:
-            return geometry.compute_responses(cells_m)[None]
+            return geometry.compute_responses(cells_m)[None], slots
         squares_m2 = geometry.compute_squared_distances_m2(cells_m)
         if kind in RADII_SPACINGS:
-            radii_m = RADII_SPACINGS[kind] * geometry.spacing_m * np.exp(LOG_RADII)
-            forms: Floats = squares_m2 / radii_m[:, None, None] ** 2
+            radii_m = RADII_SPACINGS[kind] * geometry.spacing_m * np.exp(LOG_RADII)[:, None, None]
             if kind is Kind.RAIN:
-                return np.asarray(detectors.responses_cps / (1 + forms[:-1] ** 2))
-            return np.asarray(detectors.levels_cps / (1 + forms))
+                halves, forms = radii_m[:-1] ** 4, squares_m2**2
+                return halves * detectors.responses_cps / (halves + forms), slots
+            return radii_m**2 * detectors.levels_cps / (radii_m**2 + squares_m2), slots
         squares_m2[:, ~detectors.is_used] = np.inf
         if kind is Kind.GROUP:
-            ranks = squares_m2.argsort(axis=1).argsort(axis=1)
-            return np.asarray(detectors.levels_cps * (ranks < GROUP_SIZES[:, None, None]))
-        nearest = squares_m2.argmin(axis=1)[:, None]
-        is_member = [
-            np.arange(geometry.slot_count) == nearest,
-            geometry.groups == geometry.groups[nearest],
-        ]
-        return np.asarray(detectors.levels_cps * np.array(is_member))
+            nearest = squares_m2.argsort(axis=1)[:, : GROUP_SIZES[-1]]
+            ranks = np.full(squares_m2.shape, GROUP_SIZES[-1])
+            ranks[np.arange(len(ranks))[:, None], nearest] = slots[: GROUP_SIZES[-1]]
+            slots = np.flatnonzero(np.bincount(nearest.ravel()))
+            is_member = ranks[:, slots] < GROUP_SIZES[:, None, None]
+        else:
+            nearest = squares_m2.argmin(axis=1)[:, None]
+            is_together = geometry.groups == geometry.groups[nearest]
+            slots = np.flatnonzero(is_together.any(axis=0))
+            is_member = np.array([slots == nearest, is_together[:, slots]])
+        return detectors.levels_cps[slots] * is_member, slots
 
 
 def bisect_source(window: Window, source: Component) -> list[Component]:

@@ -104,27 +104,36 @@ def compute_patch_signature(detectors: Detectors, kind: Kind, shape: Floats) -> 
     over RADII_SPACINGS, and the ellipticity along the axes and along the diagonals. A shadow also
     has log(v), its sharpness: a tall stack has a tail, as v = 1 gives, and a low one has none.
     """
-    x, y = (detectors.points_m - shape[:2]).T
-    squares_m2, (log_radius, plus, cross) = x * x + y * y, shape[2:5]
-    scale = math.exp(-2 * log_radius) / (RADII_SPACINGS[kind] * detectors.spacing_m) ** 2
-    trace = math.sqrt(1 + plus**2 + cross**2)
-    form_m2 = trace * squares_m2 + plus * (x * x - y * y) + 2 * cross * x * y
-    form = scale * form_m2
-    declines = (2 * scale) * np.array(
-        [
-            (trace + plus) * x + cross * y,
-            (trace - plus) * y + cross * x,
-            form_m2,
-            (y * y - x * x - plus / trace * squares_m2) / 2,
-            -x * y - cross / trace * squares_m2 / 2,
-        ]
-    )
-    if kind is Kind.RAIN:
-        shares = 1 / (1 + form**2)
-        slopes = declines * 2 * form * shares
-        return Signature(detectors.responses_cps * shares, slopes, PATCH_SDS[kind])
-    sharpness = math.exp(shape[5])
-    ratios = form / sharpness
-    logs = sharpness * np.log1p(ratios)
-    slopes = np.vstack([declines / (1 + ratios), form / (1 + ratios) - logs])
-    return Signature(-detectors.levels_cps * np.exp(-logs), slopes, PATCH_SDS[kind])
+    radius_m = RADII_SPACINGS[kind] * detectors.spacing_m
+    peaks_cps = detectors.responses_cps if kind is Kind.RAIN else -detectors.levels_cps
+    rates_cps, slopes = _evaluate_patch(detectors.coordinates, peaks_cps, radius_m, shape)
+    return Signature(rates_cps, slopes, PATCH_SDS[kind])
+
+
+@compile_kernel
+def _evaluate_patch(
+    coordinates: Floats, peaks_cps: Floats, radius_m: float, shape: Floats
+) -> tuple[Floats, Floats]:
+    """A `shape` without a sharpness is a shower's."""
+    rates_cps, slopes = np.empty(len(peaks_cps)), np.empty((len(shape), len(peaks_cps)))
+    plus, cross, is_shadow = shape[3], shape[4], len(shape) > 5
+    scale, trace = math.exp(-2 * shape[2]) / radius_m**2, math.sqrt(1 + plus**2 + cross**2)
+    sharpness = math.exp(shape[5]) if is_shadow else 1.0
+    for slot in range(len(peaks_cps)):
+        x, y = coordinates[0, slot] - shape[0], coordinates[1, slot] - shape[1]
+        square_m2 = x * x + y * y
+        form_m2 = trace * square_m2 + plus * (x * x - y * y) + 2 * cross * x * y
+        form = scale * form_m2
+        if is_shadow:
+            exponent, decline = sharpness * math.log1p(form / sharpness), 1 / (1 + form / sharpness)
+            share, slopes[5, slot] = math.exp(-exponent), form * decline - exponent
+        else:
+            share = 1 / (1 + form**2)
+            decline = 2 * form * share
+        rates_cps[slot], factor = peaks_cps[slot] * share, 2 * scale * decline
+        slopes[0, slot] = factor * ((trace + plus) * x + cross * y)
+        slopes[1, slot] = factor * ((trace - plus) * y + cross * x)
+        slopes[2, slot] = factor * form_m2
+        slopes[3, slot] = factor * (y * y - x * x - plus / trace * square_m2) / 2
+        slopes[4, slot] = factor * (-x * y - cross / trace * square_m2 / 2)
+    return rates_cps, slopes

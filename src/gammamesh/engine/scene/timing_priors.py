@@ -12,6 +12,9 @@ from gammamesh.engine.scene.window import Window
 NEAR_S, CROWD_EXPONENT, MAX_CROWD_COUNT = 60, 4, 3
 """[tuned] The odds of an arrival grow with this power of the number of changes within NEAR_S."""
 
+_CROWD_OFFSETS_S = np.array([[NEAR_S + 1, 1], [-NEAR_S, 0]])[..., None]
+"""The ends, and then the starts, of the seconds near a change and of its own second."""
+
 MIN_RAIN_RISE_S, BRIEF_RAIN_NATS = 100, 12.0
 """[physics] The cost of a shower that stops rising sooner."""
 
@@ -44,8 +47,8 @@ def _compute_priors(
 ) -> Floats:
     """A change begins between `after_s`, unless it is the first, and `before_s`.
 
-    An arrival has `anchors_s`, the times of the other changes that make it likelier. With n of
-    them within NEAR_S and m in its second, its rate is multiplied by
+    An arrival has `anchors_s`, the sorted times of the other changes that make it likelier. With n
+    of them within NEAR_S and m in its second, its rate is multiplied by
     1 + (exp(relief[0]) - 1) n^CROWD_EXPONENT + exp(relief[1]) m^CROWD_EXPONENT / its seconds.
     """
     prior, (spans_s, log_masses, step_count, *_) = window.priors[kind], window.axis.timings
@@ -60,12 +63,9 @@ def _compute_priors(
     if anchors_s is None:
         return priors - prior.removal_nats
     if anchors_s:
-        lags_s = np.abs(starts_s[:step_count, None] - np.array(anchors_s))
         max_count = MAX_CROWD_COUNT if kind is Kind.SOURCE else 1
-        near, same = (
-            np.minimum((lags_s <= limit_s).sum(axis=1), max_count) ** CROWD_EXPONENT
-            for limit_s in (NEAR_S, 0)
-        )
+        ends = np.array(anchors_s).searchsorted(starts_s[:step_count] + _CROWD_OFFSETS_S)
+        near, same = np.minimum(ends[0] - ends[1], max_count) ** CROWD_EXPONENT
         ratios = math.expm1(prior.relief_nats[0]) * near
         ratios += np.exp(prior.relief_nats[1] - log_masses[:step_count]) * same
         priors[:step_count] += np.log1p(ratios)

@@ -11,7 +11,7 @@ from typing import TYPE_CHECKING, NamedTuple
 
 import numpy as np
 
-from gammamesh.engine.arrays import Floats
+from gammamesh.engine.arrays import Floats, compute_medians
 from gammamesh.engine.parameters import PARAMETERS
 from gammamesh.engine.scene.detectors import MAX_LEVEL_RATIO, Detectors
 from gammamesh.engine.scene.kernels import absorb_steps, compute_step_information, reserve_terms
@@ -179,7 +179,7 @@ class Window:
         rises = (residuals_cps / detectors.responses_cps).clip(-1, 1.5)
         means = kernel @ (weights * rises).sum(axis=1) / precisions
         limits = DRY_RISE + RISE_SIGMAS / np.sqrt(precisions)
-        limits += EXCESS_ERROR_SD / 4 * np.median(excess_cps / typical_cps, axis=1).clip(0)
+        limits += EXCESS_ERROR_SD / 4 * compute_medians(excess_cps / typical_cps).clip(0)
         rise: Floats = np.where(np.abs(means) > limits, means, 0.0)
         if not rise.any():
             return rise

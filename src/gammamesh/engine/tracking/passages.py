@@ -74,10 +74,22 @@ class Passages:
             if change not in excluded:
                 seconds = self._seconds.get(change, _NO_SECONDS)
                 _add_passage(sums, edges_s, *change.start, passage, change.excess, seconds)
-        widths_s, exposures_s = np.diff(edges_s)[:, None], exposures_s.clip(1)
-        means_cps = sums[MEAN] / widths_s
-        spreads = (sums[SQUARE] / widths_s - means_cps**2).clip(0) * (widths_s / exposures_s - 1)
-        return means_cps, sums[NOISE] / (widths_s * exposures_s) + spreads + sums[MASK]
+        return _average_passages(sums, edges_s, np.ascontiguousarray(exposures_s, float))
+
+
+@compile_kernel
+def _average_passages(sums: Floats, edges_s: Indexes, exposures_s: Floats) -> tuple[Floats, Floats]:
+    """Return the result of `Passages.predict` from the `sums` of `_add_passage`."""
+    means_cps, variances = np.empty(exposures_s.shape), np.empty(exposures_s.shape)
+    for index in range(len(exposures_s)):
+        width_s = float(edges_s[index + 1] - edges_s[index])
+        for slot in range(exposures_s.shape[1]):
+            exposure_s, mean_cps = max(exposures_s[index, slot], 1.0), sums[MEAN, index, slot]
+            means_cps[index, slot] = mean_cps = mean_cps / width_s
+            spread = max(sums[SQUARE, index, slot] / width_s - mean_cps**2, 0.0)
+            noise = sums[NOISE, index, slot] / width_s + spread * (width_s - exposure_s)
+            variances[index, slot] = noise / exposure_s + sums[MASK, index, slot]
+    return means_cps, variances
 
 
 @compile_kernel

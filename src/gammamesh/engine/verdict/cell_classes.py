@@ -81,15 +81,29 @@ def _compute_shares(delivery: Floats, is_live: Flags, is_outage: bool) -> tuple[
 
 
 @compile_kernel
-def _measure_runs(counts: Counts) -> Indexes:
-    """Return [rows, slots]: for how many seconds each count, or its absence, has been the same."""
-    runs_s = np.ones(counts.shape, np.int64)
-    for row in range(1, len(counts)):
-        for slot in range(counts.shape[1]):
-            runs_s[row, slot] += runs_s[row - 1, slot] * (
-                counts[row, slot] == counts[row - 1, slot]
-            )
-    return runs_s
+def _measure_runs(
+    counts: Counts, first_row: int, timeouts_s: Indexes, is_varying: Flags
+) -> tuple[int, Counts, Counts]:
+    """Return the first row from `first_row` on in which a slot times out, or else the row count.
+
+    A run is the seconds in which a count, or its absence, is the same. An absence times out after
+    `timeouts_s` [slots], and a count after SILENCE_S if its slot `is_varying`. Also return the
+    length of each slot's last run, and the number of its runs, up to that row.
+    """
+    runs_s, run_counts = np.zeros(len(is_varying), np.int32), np.ones(len(is_varying), np.int32)
+    for row in range(len(counts)):
+        previous, due_count = max(row - 1, 0), 0
+        for slot in range(len(runs_s)):
+            is_same = counts[row, slot] == counts[previous, slot]
+            runs_s[slot] = runs_s[slot] + 1 if is_same else 1
+            run_counts[slot] += not is_same
+        for slot in range(len(runs_s) if row >= first_row else 0):
+            is_absent, run_s = counts[row, slot] < 0, runs_s[slot]
+            due_count += is_absent & (run_s >= timeouts_s[slot])
+            due_count += (not is_absent) & is_varying[slot] & (run_s >= SILENCE_S)
+        if due_count:
+            return row, runs_s, run_counts
+    return len(counts), runs_s, run_counts
 
 
 @compile_kernel
@@ -236,19 +250,19 @@ class CellClasses:
         self._timeouts_s = np.where(geometry.own & is_live, timeouts_s, NEVER_S)
         return _compute_shares(delivery, is_live, silent_count > MAX_SILENT_COUNT)
 
-    def _read_runs(self, first_s: int, end_s: int) -> tuple[Counts, Indexes]:
-        """Return the counts and their `_measure_runs`, from MAX_PAUSE_S before `first_s` on."""
+    def _read_counts(self, first_s: int, end_s: int) -> Counts:
+        """Return the raw counts from MAX_PAUSE_S before `first_s` on."""
         origin_s = min(max(first_s - MAX_PAUSE_S, self._state.raw_first_s), first_s)
         pages, slot_count = self._history.store.pages, self._geometry.slot_count
-        counts = join_pages(pages.get, origin_s, end_s, end_s, slot_count)
-        return counts, _measure_runs(counts)
+        return join_pages(pages.get, origin_s, end_s, end_s, slot_count)
 
     def _find_stalled_slots(self, is_tested: Flags, end_s: int) -> None:
         """A dead tube reads 0, and a hung counter repeats itself, until a page quarantines it."""
-        counts, runs_s = self._read_runs(end_s - 1, end_s)
-        earlier_s = np.maximum(len(runs_s) - runs_s[-1], SILENCE_S)
-        is_varying = is_tested & ((runs_s == 1).sum(axis=0) > MIN_CHANGE_SHARE * earlier_s)
-        self._is_stalled = is_varying & (counts[-1] >= 0) & (runs_s[-1] >= SILENCE_S)
+        counts = self._read_counts(end_s - 1, end_s)
+        _, runs_s, run_counts = _measure_runs(counts, len(counts), self._timeouts_s, is_tested)
+        earlier_s = np.maximum(len(counts) - runs_s, SILENCE_S)
+        is_varying = is_tested & (run_counts > MIN_CHANGE_SHARE * earlier_s)
+        self._is_stalled = is_varying & (counts[-1] >= 0) & (runs_s >= SILENCE_S)
         self._is_varying = is_varying & ~self._is_stalled
 
     def find_timeout_s(self, first_s: int, end_s: int) -> int:
@@ -256,12 +270,12 @@ class CellClasses:
 
         In that second, an own detector that `update` counted on becomes silent or stalled.
         """
-        counts, runs_s = self._read_runs(first_s, end_s)
-        rows = slice(len(counts) - (end_s - first_s), None)
-        stall_timeouts_s = np.where(self._is_varying, SILENCE_S, NEVER_S)
-        timeouts_s = np.where(counts[rows] < 0, self._timeouts_s, stall_timeouts_s)
-        due_rows = np.flatnonzero((runs_s[rows] >= timeouts_s).any(axis=1))
-        return first_s + int(due_rows[0]) if len(due_rows) else end_s
+        if first_s >= end_s:
+            return end_s
+        counts = self._read_counts(first_s, end_s)
+        first_row = len(counts) - (end_s - first_s)
+        row = _measure_runs(counts, first_row, self._timeouts_s, self._is_varying)[0]
+        return first_s + row - first_row
 
     def get_timeout_cause(self) -> Cause:
         return Cause.DETECTOR if self._is_stalled.sum() > self.silent.sum() else Cause.OUTAGE
