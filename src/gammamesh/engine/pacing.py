@@ -10,6 +10,9 @@ past, shortens its searches and skips retests. See journal/scoring-backlog.md.
 from collections.abc import Callable
 from contextvars import ContextVar
 from dataclasses import dataclass
+from functools import partial
+
+from greenlet import getcurrent, greenlet
 
 from gammamesh.engine.background.readings import LATE_S
 
@@ -38,6 +41,36 @@ def is_behind() -> bool:
 def is_far_behind() -> bool:
     """Return whether only the essential tests may run. A leader reruns seconds that are so late."""
     return get_backlog_s() > LATE_S
+
+
+class BackgroundCall:
+    """Runs `function` in parts, so that its caller can do more urgent work between them.
+
+    `function` must share no mutable state with that work. It reads a backlog of 0. If it holds no
+    reference to this object, then deleting this object unwinds it.
+    """
+
+    def __init__(self, function: Callable[[], None]) -> None:
+        self._greenlet = greenlet(partial(_run_with_pauses, function))
+
+    def resume(self, max_backlog_s: float) -> bool:
+        """Run until the caller's backlog reaches `max_backlog_s`. Return whether it has ended."""
+        self._greenlet.parent = getcurrent()
+        while not self._greenlet.dead and get_backlog_s() < max_backlog_s:
+            self._greenlet.switch()
+            offer_pause()
+        return bool(self._greenlet.dead)
+
+
+def _run_with_pauses(function: Callable[[], None]) -> None:
+    PAUSE_HANDLER.set(_switch_to_parent)
+    function()
+
+
+def _switch_to_parent() -> None:
+    parent = getcurrent().parent
+    assert parent is not None
+    parent.switch()
 
 
 @dataclass(slots=True)

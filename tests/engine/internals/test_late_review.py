@@ -1,9 +1,12 @@
 """The tests of late readings are spread over time, and none is left out."""
 
+from contextvars import copy_context
+
+from gammamesh.engine import BACKLOG_READER, PAUSE_HANDLER
 from gammamesh.engine.background.history import History
 from gammamesh.engine.background.readings import PAGE_S
 from gammamesh.engine.detection import late_review
-from tests.engine.builders.late_review import start_backfill
+from tests.engine.builders.late_review import POINTS, start_backfill
 from tests.engine.synthetic import START_S, SyntheticSite, list_incidents
 
 MAX_FIT_COUNT = 30
@@ -45,3 +48,30 @@ def test_a_backlog_that_drains_in_time_order_starts_at_most_two_reruns_a_page(mo
         decisions += monitor.advance(time_s)
     assert len(list_incidents(decisions)) == 1
     assert len(rerun_starts_s) <= 4
+
+
+def test_a_rerun_pauses_within_a_review_once_the_present_waits(monkeypatch):
+    site, monitor = start_backfill()
+    pause_counts, rerun_backlogs_s, decisions, fit_history = [], [], [], History.fit
+
+    def read_backlog_s():
+        return 0.01 * pause_counts[-1]
+
+    def count_pause():
+        pause_counts[-1] += 1
+
+    def record_fit(history, end_s, *, is_fine):
+        fit = fit_history(history, end_s, is_fine=is_fine)
+        if history is not monitor.review.history:
+            rerun_backlogs_s.append(read_backlog_s())
+        return fit
+
+    monkeypatch.setattr(History, "fit", record_fit)
+    context = copy_context()
+    context.run(BACKLOG_READER.set, read_backlog_s)
+    context.run(PAUSE_HANDLER.set, count_pause)
+    for time_s in range(monitor.time_s + 1, site.end_s):
+        pause_counts.append(0)
+        decisions += context.run(monitor.advance, time_s)
+    assert 0 < max(rerun_backlogs_s) < late_review.LEADER_BACKLOG_S
+    assert len(list_incidents(decisions)) == len(POINTS)

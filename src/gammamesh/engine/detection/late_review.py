@@ -1,12 +1,14 @@
 """Finds the pages in which late readings may show a source, and has those scored again."""
 
+from functools import partial
+
 import numpy as np
 
 from gammamesh.engine.background.changes import ChangeKind
 from gammamesh.engine.background.history import FINE_PAGE_COUNT
 from gammamesh.engine.background.readings import LATE_S, PAGE_S, sum_rows
 from gammamesh.engine.detection.rerun import EngineFactory, Rerun
-from gammamesh.engine.pacing import get_backlog_s
+from gammamesh.engine.pacing import BackgroundCall, get_backlog_s
 from gammamesh.engine.second_review import SecondReview
 from gammamesh.engine.tracking.past_sources import PastSources
 from gammamesh.engine.tracking.tracker import SIMULTANEOUS_S, is_late
@@ -20,8 +22,9 @@ MAX_PAGE_COUNT = 8
 LEADER_FITS_PER_S, FOLLOWER_FITS_PER_S, MAX_FIT_CREDIT = 12, 2, 24
 """[spec] A fit and its tests take about 5 ms. The first fit of each page is not counted."""
 
-MAX_BACKLOG_S = 0.5
-"""[spec] No step starts once the present has waited this long, whatever the credit."""
+LEADER_BACKLOG_S, FOLLOWER_BACKLOG_S = 0.5, 2.0
+"""[spec] The tests pause once the present has waited this long, whatever the credit. A follower
+has a job only every 10 s."""
 
 BRIEF_RISE_S, BRIEF_RISE_SIGMAS = 4, 3.5
 """[tuned] A page is also tested as of the end of each such rise of one slot."""
@@ -41,6 +44,9 @@ class LateReview:
         self._pending: set[int] = set()
         self._rerun: Rerun | None = None
         self._rerun_end_s = 0
+        self._step: BackgroundCall | None = None
+        self._charged_fit_count = 0.0
+        self._max_backlog_s = LEADER_BACKLOG_S
         self._fit_credit, self._credited_s = float(MAX_FIT_CREDIT), self._state.time_s
 
     def review_pages(self, *, is_leader: bool) -> None:
@@ -49,6 +55,7 @@ class LateReview:
             time_s - self._credited_s
         )
         self._fit_credit, self._credited_s = min(self._fit_credit + credit, MAX_FIT_CREDIT), time_s
+        self._max_backlog_s = LEADER_BACKLOG_S if is_leader else FOLLOWER_BACKLOG_S
         if not store.late_pages:
             return
         store.late_pages -= store.deferred_pages
@@ -68,18 +75,23 @@ class LateReview:
 
     def _continue_rerun(self) -> bool:
         """Score up to `_rerun_end_s`. Return whether there is credit for a further page."""
-        while (rerun := self._rerun) and rerun.state.time_s + 1 < self._rerun_end_s:
-            if not self._has_spare_time():
+        while (rerun := self._rerun) and (self._step or rerun.state.time_s + 1 < self._rerun_end_s):
+            if self._step is None:
+                if not self._has_spare_time():
+                    return False
+                rerun.add_counts(self._store, self._rerun_end_s)
+                self._step = BackgroundCall(partial(rerun.review_next, self._rerun_end_s))
+                self._charged_fit_count = rerun.fit_count
+            if not self._step.resume(self._max_backlog_s):
                 return False
-            fit_count = rerun.fit_count
-            rerun.review_next(self._store, self._rerun_end_s)
-            self._fit_credit -= rerun.fit_count - fit_count
+            self._step = None
+            self._fit_credit -= rerun.fit_count - self._charged_fit_count
             if rerun.state.time_s + 1 == self._rerun_end_s:
                 self._sources.adopt_findings(rerun, is_last=False)
         return self._has_spare_time()
 
     def _has_spare_time(self) -> bool:
-        return self._fit_credit > 0 and get_backlog_s() < MAX_BACKLOG_S
+        return self._fit_credit > 0 and get_backlog_s() < self._max_backlog_s
 
     def _test_next_page(self, filling: set[int]) -> bool:
         """Start, extend or finish the rerun, or pass a page. Return whether it has done any.

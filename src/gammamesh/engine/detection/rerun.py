@@ -84,10 +84,13 @@ class Rerun:
         suspicion = self._review.suspicions.get_newest()
         return suspicion is not None and self.state.time_s < suspicion.last_s + PAGE_S
 
-    def review_next(self, store: ReadingStore, end_s: int) -> None:
-        """Run the next review that is due before `end_s`, or reach that time if none is."""
+    def add_counts(self, store: ReadingStore, end_s: int) -> None:
+        """Copy the counts that the reviews before `end_s` need."""
         first_s = self.state.time_s + 1
         self._engine.add_counts(first_s, store.read(first_s + 1, end_s - 1, end_s))
+
+    def review_next(self, end_s: int) -> None:
+        """Run the next review that is due before `end_s`, or reach that time if none is."""
         self._engine.advance(min(self._engine.find_next_review_s(end_s - 1), end_s - 1))
         for incident in self.state.incidents:
             is_unnamed = incident.state is State.ENDED and incident.id is None
