@@ -8,6 +8,7 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
+from gammamesh.cli.campaign import RELEASE_COMMIT
 from gammamesh.evaluation.composed.campaigns import CAMPAIGNS, compose_scenario
 from gammamesh.evaluation.composed.engines import (
     PACKAGE_DIRECTORY,
@@ -127,6 +128,17 @@ def test_reference_must_have_run_the_same_scenario():
 def test_unknown_reference_is_refused(tmp_path):
     with pytest.raises(InputError, match="--reference"):
         locate_engine(str(tmp_path), tmp_path)
+
+
+def test_harness_imports_on_the_default_reference(tmp_path):
+    try:
+        package_directory = locate_engine(RELEASE_COMMIT, tmp_path)
+    except InputError:
+        pytest.skip(f"this checkout's history does not hold {RELEASE_COMMIT}")
+    arguments = "strong", SiteLayout.GRID, 0
+    with start_engine_workers(package_directory, 1) as workers:
+        scenario = workers.submit(compose_scenario, *arguments).result()
+    assert scenario.events == compose_scenario(*arguments).events
 
 
 def test_reference_runs_its_own_engine_once_and_a_run_resumes(tmp_path):

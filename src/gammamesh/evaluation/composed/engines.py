@@ -36,6 +36,12 @@ REPORTING_FILES = ("explanation.py", "gates.py", "report.py", "scorecard.py", "s
 """The harness's files that cannot change a seed's result."""
 ORACLE_FILES = ("nuisances.py", "oracle.py")
 """Those that can change only the oracle's."""
+RELEASED_MODULES = {
+    "gammamesh.replay.network": "gammamesh.engine.offline",
+    "gammamesh.region.scoring.engine_checkpoint": "gammamesh.region.engine_checkpoint",
+    "gammamesh.region.scoring.scorer": "gammamesh.region.scoring",
+}
+"""The name in 0.4.0 and earlier of each module that the harness imports and that has moved."""
 
 
 def locate_engine(reference: str, cache_directory: Path, option: str = "--reference") -> Path:
@@ -104,7 +110,8 @@ def _alias_released_modules() -> None:
     for name in ("coverage", "monitor"):
         module = importlib.import_module(f"gammamesh.engine.{name}")
         interface.update(item for item in vars(module).items() if not item[0].startswith("_"))
-    sys.modules["gammamesh.replay.network"] = importlib.import_module("gammamesh.engine.offline")
+    for name, released_name in RELEASED_MODULES.items():
+        sys.modules[name] = importlib.import_module(released_name)
 
 
 def _list_sources(package_directory: Path, names: Iterable[str]) -> list[Path]:
