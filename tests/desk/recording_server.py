@@ -9,6 +9,7 @@ class RecordingHandler(http.server.BaseHTTPRequestHandler):
         self.rfile.read(int(self.headers.get("Content-Length", 0)))
         self.server.methods.append(self.command)
         self.send_response(502 if self.command == "CONNECT" else 200)
+        self.send_header("Content-Type", "application/json")
         self.end_headers()
         self.wfile.write(self.server.body)
 

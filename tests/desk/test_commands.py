@@ -29,9 +29,9 @@ def build_command(desk, *arguments, token=CREDENTIALS.viewer_token):
     return [sys.executable, "-m", "gammamesh", *arguments, "--url", desk.url, "--token", token]
 
 
-def run_command(desk, *arguments, **options):
+def run_command(desk, *arguments, timeout=None, **options):
     return subprocess.run(
-        build_command(desk, *arguments, **options), capture_output=True, text=True
+        build_command(desk, *arguments, **options), capture_output=True, text=True, timeout=timeout
     )
 
 
@@ -43,6 +43,14 @@ def test_status_and_decisions_print_text_and_json(desk):
     assert "region 0 #2  ALARM" in run_command(desk, "decisions", "0", "--after", "1").stdout
     lines = run_command(desk, "decisions", "0", "--json").stdout.splitlines()
     assert list(map(json.loads, lines)) == desk.get_json("/api/regions/0/decisions")
+
+
+@pytest.mark.parametrize("arguments", [["status"], ["watch"], ["login", "add", "Operator 1"]])
+def test_a_desk_of_an_earlier_release_is_refused_before_any_action(start_server, arguments):
+    server = start_server(body=b"[]")
+    result = run_command(server, *arguments, timeout=60)
+    assert (result.returncode, result.stdout, server.methods) == (2, "", ["GET"])
+    assert result.stderr.endswith(f"0.4.0 or earlier. Upgrade the desk at {server.url}.\n")
 
 
 def test_watch_prints_decisions_and_reports_outages(desk):

@@ -11,11 +11,14 @@ import httpx
 
 from gammamesh.importers.hosts_file import is_loopback
 from gammamesh.model.errors import InputError
+from gammamesh.model.version import PROTOCOL_VERSION, describe_version_mismatch
 
 TIMEOUT_S = 30.0
 STREAM_TIMEOUT_S = 10.0
 RECONNECT_INTERVAL_S = 0.5
 STOPPING_STATUS = httpx.codes.SERVICE_UNAVAILABLE
+VERSION_HEADER = "x-protocol-version"
+API_CONTENT_TYPES = ("application/json", "text/event-stream")
 
 
 class DeskError(InputError):
@@ -65,6 +68,7 @@ class DeskClient:
 
     def post_action(self, path: str, **fields: Any) -> tuple[Any, bool]:
         """Return the body, and whether another desk has stored the record too."""
+        self.get_json("/api/session")  # A desk of another version must not perform the action.
         body, status_code = self._request("POST", path, json=fields)
         return body, status_code == httpx.codes.OK
 
@@ -88,7 +92,20 @@ class DeskClient:
         except (httpx.TransportError, httpx.InvalidURL, ValueError) as error:
             raise DeskError(f"{self.url}: no answer from a desk: {error}") from error
 
+    def _check_version(self, response: httpx.Response) -> None:
+        """Another version may lack a field or a route. Any other error may be a proxy's."""
+        is_answer = response.is_success or response.status_code == httpx.codes.NOT_FOUND
+        if is_answer and response.headers.get("content-type", "").startswith(API_CONTENT_TYPES):
+            text = response.headers.get(VERSION_HEADER)
+            if text != str(PROTOCOL_VERSION):
+                version = int(text) if text and text.isdecimal() else None
+                message = describe_version_mismatch(
+                    f"the desk at {self.url}", version, "this command"
+                )
+                raise DeskError(message, response.status_code)
+
     def _check_status(self, response: httpx.Response) -> None:
+        self._check_version(response)
         if not response.is_success:
             response.read()
             is_json = response.headers.get("content-type") == "application/json"

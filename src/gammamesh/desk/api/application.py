@@ -33,8 +33,10 @@ from gammamesh.desk.api.errors import EXCEPTION_HANDLERS
 from gammamesh.desk.api.overview import OverviewCache
 from gammamesh.desk.api.parameters import check_query_parameters
 from gammamesh.desk.api.support import schema_components
+from gammamesh.desk.client import VERSION_HEADER
 from gammamesh.desk.documents.attached_spectra import SpectrumCache
 from gammamesh.desk.service import Desk
+from gammamesh.model.version import PROTOCOL_VERSION
 
 CONSOLE_DIRECTORY = Path(__file__).parent.parent / "console"
 
@@ -46,8 +48,9 @@ class DeskApplication(FastAPI):
         return document
 
 
-class SecurityHeaders:
-    """Forbids inline scripts, framing, stale copies, and other origins but tiles and peers.
+class ResponseHeaders:
+    """Names the protocol version, and forbids inline scripts, framing, stale copies, and other
+    origins but tiles and peers.
 
     Attached photos are `blob:` URLs. Under its debugger, Chromium checks a cached one as a fetch.
     """
@@ -66,6 +69,7 @@ class SecurityHeaders:
             (b"content-security-policy", policy.encode()),
             (b"x-content-type-options", b"nosniff"),
             (b"cache-control", b"no-store"),
+            (VERSION_HEADER.encode(), str(PROTOCOL_VERSION).encode()),
         ]
 
     async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
@@ -130,6 +134,6 @@ def build_application(desk: Desk) -> ASGIApp:
     ):
         application.include_router(module.router)
     application.mount("/", StaticFiles(directory=CONSOLE_DIRECTORY, html=True))
-    return SecurityHeaders(
+    return ResponseHeaders(
         PatrolCors(application), desk.config.desk.tile_url, desk.options.peer_urls
     )
