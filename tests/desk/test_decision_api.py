@@ -252,6 +252,11 @@ def test_every_route_needs_a_token_and_every_write_the_operator_token(desk):
                 assert client.post(path, headers=viewer).status_code == expected_code
 
 
+@pytest.mark.parametrize("path", ["/docs", "/redoc"])
+def test_no_page_loads_scripts_from_the_internet(desk, path):
+    assert desk.http.get(path).status_code == 404
+
+
 def test_openapi_types_every_response_and_resolves_every_reference(desk):
     document = desk.get_json("/openapi.json")
     for operations in document["paths"].values():

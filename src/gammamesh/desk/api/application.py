@@ -8,6 +8,8 @@ from urllib.parse import urlsplit
 
 from fastapi import Depends, FastAPI
 from starlette.middleware.cors import CORSMiddleware
+from starlette.requests import Request
+from starlette.responses import JSONResponse
 from starlette.staticfiles import StaticFiles
 from starlette.types import ASGIApp, Message, Receive, Scope, Send
 
@@ -46,6 +48,9 @@ class DeskApplication(FastAPI):
         document = super().openapi()
         document["components"]["schemas"] = schema_components
         return document
+
+    async def serve_openapi(self, _: Request) -> JSONResponse:
+        return JSONResponse(self.openapi())
 
 
 class ResponseHeaders:
@@ -103,8 +108,8 @@ def build_application(desk: Desk) -> ASGIApp:
     application = DeskApplication(
         title="gammamesh desk",
         version=version("gammamesh"),
-        docs_url=None,  # Both documentation pages load scripts from the internet.
-        redoc_url=None,
+        # This also omits both documentation pages, which load scripts from the internet.
+        openapi_url=None,
         generate_unique_id_function=lambda route: route.name,
         dependencies=[Depends(check_query_parameters)],
         exception_handlers=EXCEPTION_HANDLERS,
@@ -133,6 +138,7 @@ def build_application(desk: Desk) -> ASGIApp:
         reports,
     ):
         application.include_router(module.router)
+    application.add_route("/openapi.json", application.serve_openapi, include_in_schema=False)
     application.mount("/", StaticFiles(directory=CONSOLE_DIRECTORY, html=True))
     return ResponseHeaders(
         PatrolCors(application), desk.config.desk.tile_url, desk.options.peer_urls
