@@ -136,6 +136,9 @@ def test_outlines_in_degrees_are_projected_and_those_in_metres_are_kept(tmp_path
     path.write_text(json.dumps({"type": "Polygon", "coordinates": [1, 2]}))
     with pytest.raises(InputError, match="not valid GeoJSON"):
         read_outlines(path, geography)
+    path.write_text(json.dumps({"type": "featurecollection", "features": []}))
+    with pytest.raises(InputError, match="unknown type 'featurecollection'"):
+        read_outlines(path, geography)
 
 
 def test_status_that_waits_in_vain_names_the_cause(desk):

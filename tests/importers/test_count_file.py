@@ -6,6 +6,7 @@ from hypothesis.extra.numpy import arrays
 
 from gammamesh.importers.count_file import open_counts, read_counts
 from gammamesh.importers.counts import blocks
+from gammamesh.importers.site_file import read_site
 from gammamesh.model.errors import InputError
 from tests.planning.sites import UNEVEN_SITES
 
@@ -140,3 +141,13 @@ def test_arrays_follow_one_another(tmp_path):
     log = open_counts([tmp_path], SITE)
     assert np.array_equal(log.read_seconds(-3, 99), counts)
     assert np.array_equal(log.read_seconds(3, 8, [1]), counts[3:8, 1:])
+
+
+@pytest.mark.parametrize("other_id", ["d1", "K\u00d6LN"])
+def test_a_file_name_with_separate_accents_names_its_detector(tmp_path, other_id):
+    site_path, directory = tmp_path / "site.csv", tmp_path / "logs"
+    site_path.write_text(f"id,x_m,y_m\nK\u00f6ln,0,0\n{other_id},40,0\n", encoding="utf-8")
+    directory.mkdir()
+    (directory / "Ko\u0308ln.csv").write_text("time_s,count\n0,30\n1,28\n")
+    (directory / f"{other_id}.csv").write_text("time_s,count\n0,31\n1,35\n")
+    assert read_counts(directory, read_site(site_path))[1].tolist() == [[30, 31], [28, 35]]

@@ -104,9 +104,12 @@ def _parse_geojson(node: dict[str, Any], properties: dict[str, Any]) -> Iterator
         if node["geometry"] is not None:
             yield from _parse_geojson(node["geometry"], node.get("properties") or {})
     else:
-        coordinates = node["coordinates"]
         nesting_depths = {"Point": 2, "MultiPoint": 1, "LineString": 1, "MultiLineString": 0}
-        for _ in range((nesting_depths | {"Polygon": 0, "MultiPolygon": 0})[geometry_type]):
+        nesting_depths |= {"Polygon": 0, "MultiPolygon": 0}
+        if geometry_type not in nesting_depths:
+            raise InputError(f"not valid GeoJSON: unknown type {geometry_type!r}")
+        coordinates = node["coordinates"]
+        for _ in range(nesting_depths[geometry_type]):
             coordinates = [coordinates]
         for paths in coordinates if geometry_type == "MultiPolygon" else [coordinates]:
             if geometry_type == "MultiPoint":

@@ -221,7 +221,7 @@ class Cluster:
             plans = preparation.plan_cluster(directory, inputs, options.node_count, options.speed)
             desk = next(plan.desk for plan in plans if plan.desk)
             _report_unreachable_ids(desk.unreachable_ids)
-            report_progress(f"Calibrating {len(desk.layouts)} regions")
+            report_progress("Calibrating the regions")
             preparation.calibrate_cluster(directory, inputs, desk.layouts)
             start_s = inputs.start_s
         else:

@@ -1,5 +1,7 @@
 """The site rows of the detector ids in count files."""
 
+import unicodedata
+
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
@@ -13,13 +15,24 @@ EMPTY_ID = -2
 MAX_UNKNOWN_ID_COUNT = 1000
 
 
+def _compose_accents(name: str) -> str:
+    """macOS stores the accents of a file's name as separate characters."""
+    return unicodedata.normalize("NFC", name)
+
+
+def _fold_name(name: str) -> str:
+    return _compose_accents(name.casefold())
+
+
 class DetectorIds:
-    """Matches ids exactly, or ignoring case where that is unambiguous."""
+    """Matches ids exactly, or ignoring case and Unicode form where that is unambiguous."""
 
     def __init__(self, site: Site) -> None:
-        is_case_significant = len({name.casefold() for name in site.ids}) < len(site.ids)
-        self._normalize = str if is_case_significant else str.casefold
-        self._rows = {self._normalize(name): row for row, name in enumerate(site.ids)}
+        for normalize in (_fold_name, _compose_accents, str):
+            self._normalize = normalize
+            self._rows = {normalize(name): row for row, name in enumerate(site.ids)}
+            if len(self._rows) == len(site.ids):
+                break
         self._exact_ids = pa.array(site.ids, pa.string())
         self.unknown_ids: dict[str, None] = {}
 
