@@ -34,6 +34,7 @@ def compile_kernels() -> None:
     monitor = RegionMonitor(layout, config, calibrate_region(layout, config, counts[:100]))
     monitor.add_counts(100, counts[100:])
     monitor.add_readings(*np.array([[0], [100], [30]]))
+    monitor.catch_up(len(counts) - 1)  # with few reviews, because each start runs this
     monitor.advance(len(counts) - 1)
     _integrate_pairs(np.eye(1), np.ones(1))  # only a faint rise in dry weather reaches it
     _find_best_pair(np.ones(1), np.eye(1), np.ones((0, 1)), np.ones(1))  # only a revision does

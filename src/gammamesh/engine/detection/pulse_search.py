@@ -9,9 +9,7 @@ from collections.abc import Iterator
 from typing import NamedTuple
 
 import numpy as np
-from scipy import fft, sparse
-from scipy.ndimage import minimum_filter1d, uniform_filter1d
-from scipy.special import logit
+from scipy import sparse
 
 from gammamesh.engine.arrays import Counts, Flags, Floats, Point, compile_kernel
 from gammamesh.engine.detection.classifier import PEAK_REACH
@@ -50,6 +48,13 @@ class Pulses(NamedTuple):
 def count_timing_nats(is_on: Flags) -> float:
     """Return the cost of the start and the duration of each irregular pulse of `is_on`."""
     return np.count_nonzero(is_on[1:] & ~is_on[:-1]) * math.log(ON_S * OFF_S)
+
+
+def compute_moving_means(values: Floats, width: int) -> Floats:
+    """Return `scipy.ndimage.uniform_filter1d`, whose import costs a node 0.15 s and 11 MB."""
+    padding = [(0, 0)] * (values.ndim - 1) + [(width // 2 + 1, (width - 1) // 2)]
+    totals = np.pad(values, padding, "symmetric").cumsum(axis=-1)
+    return (totals[..., width:] - totals[..., :-width]) / width
 
 
 class PulseSearch:
@@ -98,8 +103,8 @@ def _standardize_counts(counts: Counts) -> tuple[Floats, Floats]:
     """Return the z [slots, seconds] against a moving mean, and each slot's standard deviation."""
     by_slot = np.ascontiguousarray(counts.T)
     values, is_read = by_slot.clip(0).astype(float), by_slot >= 0
-    means_cps, has_gaps = uniform_filter1d(values, BLOCK_S), ~is_read.all(axis=1)
-    shares = uniform_filter1d(is_read[has_gaps].astype(float), BLOCK_S)
+    means_cps, has_gaps = compute_moving_means(values, BLOCK_S), ~is_read.all(axis=1)
+    shares = compute_moving_means(is_read[has_gaps].astype(float), BLOCK_S)
     means_cps[has_gaps] /= shares.clip(1 / BLOCK_S)
     errors = np.where(is_read, values - means_cps, 0.0)
     squares = np.maximum(np.vecdot(errors, errors), values.sum(axis=1))
@@ -144,20 +149,21 @@ def _decode_pulses(sigmas: Floats) -> Flags:
     forward, backward = np.empty((2, len(sigmas)))
     _filter_states(_compute_ratios(sigmas), forward)
     _filter_states(_compute_ratios(sigmas[::-1]), backward)
-    log_odds = logit(forward) + logit(backward[::-1]) - math.log(ON_S / OFF_S)
+    odds = forward / (1 - forward) * (backward / (1 - backward))[::-1]
+    log_odds = np.log(odds * (OFF_S / ON_S))
     is_on: Flags = log_odds + PULSE_SIGMAS * (sigmas - PULSE_SIGMAS / 2) > 0
     return is_on
 
 
 def _has_step(sigmas: Floats) -> bool:
-    return bool(minimum_filter1d(_decode_pulses(sigmas), MAX_ON_S, mode="constant").any())
+    return bool(np.convolve(_decode_pulses(sigmas), np.ones(MAX_ON_S)).max() == MAX_ON_S)
 
 
 def _sum_harmonics(series: Floats) -> tuple[Floats, Floats]:
     """Return the frequencies, and the power [cells, frequencies] of their harmonics in nats."""
     length_s = PADDING_FACTOR * series.shape[1]
     pairs = (series[:, :-1:2] + series[:, 1::2]).astype(np.float32)
-    spectra = fft.rfft(pairs, length_s // 2)
+    spectra = np.fft.rfft(pairs, length_s // 2)
     powers = (spectra.real**2 + spectra.imag**2) / series.shape[1]
     first, end = length_s // MAX_PERIOD_S, length_s // MIN_PERIOD_S
     orders = range(1, HARMONIC_COUNT + 1)

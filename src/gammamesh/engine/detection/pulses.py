@@ -10,7 +10,6 @@ from collections.abc import Iterator
 from dataclasses import dataclass, field
 
 import numpy as np
-from scipy.ndimage import binary_dilation, uniform_filter1d
 
 from gammamesh.engine.arrays import Counts, Flags, Floats, Point
 from gammamesh.engine.background import smoother
@@ -28,7 +27,12 @@ from gammamesh.engine.detection.contrast import Contrast
 from gammamesh.engine.detection.fit import Measurement, compute_statistic, predict_excess
 from gammamesh.engine.detection.groups import GROUP_NATS, integrate_group
 from gammamesh.engine.detection.hypotheses import IMPOSSIBLE, sum_logs
-from gammamesh.engine.detection.pulse_search import Pulses, PulseSearch, count_timing_nats
+from gammamesh.engine.detection.pulse_search import (
+    Pulses,
+    PulseSearch,
+    compute_moving_means,
+    count_timing_nats,
+)
 from gammamesh.engine.detection.quarantine import Quarantines
 from gammamesh.engine.detection.yards import Yards
 from gammamesh.engine.incidents.evidence import ESTIMATE_WINDOW_S, CitedReadings
@@ -225,7 +229,7 @@ class PulseReviewer:
 def _time_bursts(counts: Counts, rate_cps: float, dispersion: float) -> Flags:
     """Return the seconds in which one detector's `counts` are far above `rate_cps`."""
     excess_cps = np.where(counts < 0, 0.0, counts - rate_cps)
-    means_cps = uniform_filter1d(excess_cps, BURST_S)
+    means_cps = compute_moving_means(excess_cps, BURST_S)
     is_high = means_cps > OUTLIER_SIGMAS * np.sqrt(dispersion * rate_cps / BURST_S)
     is_on: Flags = is_high & (excess_cps > means_cps / 2)
     return is_on
@@ -238,7 +242,9 @@ def _compare_phases(
 
     Those are by default the seconds that are not beside a pulse.
     """
-    masks = np.array([is_on, ~binary_dilation(is_on) if is_off is None else is_off], float)
+    if is_off is None:
+        is_off = np.convolve(is_on, np.ones(3), "same") == 0
+    masks = np.array([is_on, is_off], float)
     totals, exposures_s = masks @ counts.clip(0), masks @ (counts >= 0)
     is_read = (exposures_s >= [[BURST_S], [MIN_READING_COUNT]]).all(axis=0)
     is_read &= residual.reading_counts > 0

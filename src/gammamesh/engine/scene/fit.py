@@ -32,6 +32,9 @@ CONVERGED_NATS, CONVERGED_SHARE = 0.1, 0.08
 COMPONENTS_PER_FIT = 8
 """[spec] A fit of more components counts as several, in proportion to its cost."""
 
+LARGE_PARAMETER_COUNT = 150
+"""[spec] With more, as in rain, a few projections take the whole interval between two pauses."""
+
 LOCAL_SPACINGS, LOCAL_SHARE = 4.0, 0.02
 """[tuned] A move refits the components within this distance, and those that add this share of the
 background at its center."""
@@ -87,7 +90,7 @@ class SceneFit:
         diagonal += np.concatenate([1 / window.variances, *[part.precisions for part in parts]])
         gradient = project_steps(scores, *steps).sum(axis=1)
         gradient += np.concatenate([np.zeros(field_count), *[part.gradient for part in parts]])
-        factor, status = lapack.dpotrf(hessian, lower=True)
+        factor, status = lapack.dpotrf(hessian.T, lower=True, overwrite_a=True)  # no copy
         if status or not math.isfinite(factor.trace()):
             factor, gradient, nats = np.eye(len(hessian)), np.zeros(len(hessian)), ABSENT
         self._factor: Floats = factor
@@ -205,6 +208,8 @@ class SceneFit:
 
         Their information between the slots is diag(p) - L L', with all parameters marginalized.
         """
+        if len(self._factor) > LARGE_PARAMETER_COUNT:
+            offer_pause()
         products = multiply_steps(self._information, profile, np.ones((1, self.scores.shape[1])))
         couplings = project_steps(products, *self._steps)
         leakage = blas.dtrsm(1.0, self._factor, couplings.T, side=1, lower=True, trans_a=1)

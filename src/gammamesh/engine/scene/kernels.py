@@ -182,7 +182,7 @@ def compute_gram(
 ) -> tuple[Floats, Floats]:
     """Return the information between the parameters of `project_steps`, and each profile's a'Ia.
 
-    Those are a lower triangle and [profiles, slots]. Both are 0 for parameters before `first`.
+    Those are an upper triangle and [profiles, slots]. Both are 0 for parameters before `first`.
     """
     count, ones = len(rows), np.ones((1, columns.shape[1]))
     gram, precisions = np.zeros((count, count)), np.zeros((len(profiles), columns.shape[1]))
@@ -192,10 +192,10 @@ def compute_gram(
             products = multiply_steps(information, profile, ones)
             _sum_bins(profile, products, precisions[rows[first]])
             couplings = project_steps(products, profiles, rows[:end], columns[:end])
-            block = np.dot(columns[first:end], couplings.T)
-            for index in range(first, end):
-                for other in range(index + 1):
-                    gram[index, other] = block[index - first, other]
+            block = np.dot(couplings, columns[first:end].T)
+            for other in range(end):
+                for index in range(max(first, other), end):
+                    gram[other, index] = block[other, index - first]
             first = end
     return gram, precisions
 

@@ -13,6 +13,7 @@ from typing import NamedTuple
 import numpy as np
 
 from gammamesh.engine.arrays import Floats, compile_kernel
+from gammamesh.engine.pacing import offer_pause
 
 MIN_INDEPENDENT_SHARE = 1e-4
 """[spec] Of a template's information: with less beside the others, its level is undetermined."""
@@ -57,6 +58,7 @@ def list_mixtures(scores: Floats, gram: Floats, costs: Floats) -> Iterator[Mixtu
     previous_nats = 0.0
     while gains.max() > 0 and (nats := evaluate_rows(rows)) > previous_nats:
         yield Mixture(list(rows), fit_levels(rows), nats - previous_nats)
+        offer_pause()
         count, previous_nats = len(rows), nats
         grown = map(add_pair, itertools.combinations(rows, count - 1))
         rows = max([rows, *(item for item in grown if len(item) > count)], key=evaluate_rows)

@@ -5,6 +5,7 @@ they are eliminated slot by slot, and only the paths' parameters share one linea
 complement, as in bundle adjustment).
 """
 
+import itertools
 import math
 from collections.abc import Sequence
 
@@ -129,12 +130,12 @@ class PathFit:
         self.nats += min(self.pending_nats, CONVERGED_NATS) - np.log(self._factor.diagonal()).sum()
 
     def _split_parameters(self, values: Floats) -> list[Floats]:
-        return np.split(values, np.cumsum([len(item.gradient) for item in self.scene.priors[:-1]]))
+        return _split_rows(values, [len(item.gradient) for item in self.scene.priors])
 
     def _split_own_terms(self, values: Floats) -> list[Floats]:
         """Split `values` [own terms, slots] into the levels' and each path's."""
-        counts = [len(self.scene.levels), *(len(path.scatter) for path in self.scene.paths[:-1])]
-        return np.split(values, np.cumsum(counts))
+        counts = [len(self.scene.levels), *(len(path.scatter) for path in self.scene.paths)]
+        return _split_rows(values, counts)
 
     def _score_own_terms(self, scene: PathScene) -> Floats:
         """Return the whitened gradient [own terms, slots] of the log posterior of `scene`."""
@@ -219,6 +220,11 @@ class PathFit:
             sds_m = np.sqrt((variances[terms == X] + variances[terms == Y]) / 2)
             paths.append(replace(path, sds_m=sds_m, fitted_s=scene.window.edges_s.item(-1)))
         return paths
+
+
+def _split_rows(values: Floats, counts: list[int]) -> list[Floats]:
+    ends = itertools.accumulate(counts)
+    return [values[end - count : end] for end, count in zip(ends, counts, strict=True)]
 
 
 def _sum_suffixes(values: Floats) -> Floats:

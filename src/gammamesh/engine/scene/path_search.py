@@ -77,6 +77,7 @@ class PathSearch:
         step_m = max(CELL_SPACINGS * spacing_m, geometry.cell_m)
         self._points_m = build_grid(*geometry.build_axes(step_m, MARGIN_SPACINGS * spacing_m))
         self._templates: Floats | None = None
+        self._peak_slots = np.zeros(0, np.int64)
 
     def improve_paths(
         self,
@@ -198,8 +199,9 @@ class PathSearch:
             squares_m2 = geometry.compute_squared_distances_m2(self._points_m)
             squares_m2 += (TEMPLATE_SPACINGS * geometry.spacing_m) ** 2
             self._templates = window.detectors.compute_flux(np.sqrt(squares_m2))
+            self._peak_slots = self._templates.argmax(axis=1)
         rates_cps = np.max([cps.max(axis=0) for cps in fit.scene.rates_cps], axis=0)
-        cells = np.flatnonzero(rates_cps[self._templates.argmax(axis=1)] > MIN_OVERLAP_CPS)
+        cells = np.flatnonzero(rates_cps[self._peak_slots] > MIN_OVERLAP_CPS)
         if not len(cells):
             return None
         (scores, informations), templates = fit.score_steps(), self._templates[cells].T

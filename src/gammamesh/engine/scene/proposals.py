@@ -7,7 +7,6 @@ from typing import NamedTuple
 
 import numpy as np
 from msgspec.structs import replace
-from scipy.spatial.distance import cdist
 
 from gammamesh.engine.arrays import Flags, Floats, Indexes, Point, Singles
 from gammamesh.engine.geometry import Geometry, build_grid
@@ -233,7 +232,8 @@ class Proposer:
         window, geometry = fit.window, self._geometry
         points_m = np.array([component.point for component in replaced])
         cells_m = self._screen[0][: -geometry.slot_count]
-        is_near = cdist(cells_m, points_m).min(axis=1) < MIXTURE_SPACINGS * geometry.spacing_m
+        distances_m = np.linalg.norm(cells_m - points_m[:, None], axis=2).min(axis=0)
+        is_near = distances_m < MIXTURE_SPACINGS * geometry.spacing_m
         cells_m = np.vstack([points_m, cells_m[is_near], self._distant_cells_m])
         costs = np.zeros(len(cells_m))
         costs[-len(self._distant_cells_m) :] = MAX_OUTSIDE_NATS

@@ -7,10 +7,10 @@ those odds are clearly in its favor.
 """
 
 import math
+from statistics import NormalDist
 from typing import NamedTuple
 
 import numpy as np
-from scipy.special import ndtr
 
 from gammamesh.engine.arrays import Floats, Point
 from gammamesh.engine.background.readings import join_pages
@@ -196,4 +196,4 @@ def _compute_unseen_share(
     responses = geometry.compute_responses(np.linspace(last.point, first.point, SAMPLE_COUNT))
     terms = np.sort(weights * last.strength_cps * first.strength_cps * responses**2)
     nats = float(terms[:, :-1].sum(axis=1).mean())
-    return max(float(ndtr((ALARM_NATS - nats) / math.sqrt(2 * nats + 1))), SHIELDED_SHARE)
+    return max(NormalDist(nats, math.sqrt(2 * nats + 1)).cdf(ALARM_NATS), SHIELDED_SHARE)
