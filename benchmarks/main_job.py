@@ -24,11 +24,13 @@ sys.path.insert(0, str(Path(__file__).parents[1]))
 
 from benchmarks.capture import capture_ports, summarize_capture
 from benchmarks.measurement import (
+    list_events,
     list_log_exceptions,
     measure_cpu,
     measure_memory,
     subtract_cpu,
     sum_sent_bytes,
+    summarize_turns,
 )
 from benchmarks.workload import WARM_UP_S, build_load, score_decisions, summarize_ages
 from gammamesh.desk.client import DeskClient
@@ -121,6 +123,11 @@ def run_cluster(
     reading_count = int((counts[scenario.calibration_s :] >= 0).sum())
     sent_bytes = sum_sent_bytes(cluster.directory / "logs")
     result["radio_bytes_per_reading"] = round(sent_bytes / reading_count, 1)
+    node_logs = list((cluster.directory / "logs").glob("node-*.log"))
+    warmed_at = cluster.clock.convert_site_time(scenario.calibration_s + WARM_UP_S)
+    elections = list_events(node_logs, "leader_elected")
+    result["election_count"] = sum(event["unix_time_s"] > warmed_at for event in elections)
+    result["turn_ms"] = summarize_turns(node_logs)
     if captures:
         result["capture"] = summarize_capture(capture_path, cluster.clock.speed)
     result |= score_decisions(cluster.decisions, scenario, counts, traffic)

@@ -53,7 +53,7 @@ def count_timing_nats(is_on: Flags) -> float:
 def compute_moving_means(values: Floats, width: int) -> Floats:
     """Return `scipy.ndimage.uniform_filter1d`, whose import costs a node 0.15 s and 11 MB."""
     padding = [(0, 0)] * (values.ndim - 1) + [(width // 2 + 1, (width - 1) // 2)]
-    totals = np.pad(values, padding, "symmetric").cumsum(axis=-1)
+    totals: Floats = np.pad(values, padding, "symmetric").cumsum(axis=-1)
     return (totals[..., width:] - totals[..., :-width]) / width
 
 
