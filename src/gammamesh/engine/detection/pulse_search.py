@@ -50,7 +50,7 @@ def count_timing_nats(is_on: Flags) -> float:
     return np.count_nonzero(is_on[1:] & ~is_on[:-1]) * math.log(ON_S * OFF_S)
 
 
-def compute_moving_means(values: Floats, width: int) -> Floats:
+def compute_moving_means(values: Floats | Counts | Flags, width: int) -> Floats:
     """Return `scipy.ndimage.uniform_filter1d`, whose import costs a node 0.15 s and 11 MB."""
     padding = [(0, 0)] * (values.ndim - 1) + [(width // 2 + 1, (width - 1) // 2)]
     totals: Floats = np.pad(values, padding, "symmetric").cumsum(axis=-1)
@@ -102,9 +102,9 @@ class PulseSearch:
 def _standardize_counts(counts: Counts) -> tuple[Floats, Floats]:
     """Return the z [slots, seconds] against a moving mean, and each slot's standard deviation."""
     by_slot = np.ascontiguousarray(counts.T)
-    values, is_read = by_slot.clip(0).astype(float), by_slot >= 0
+    values, is_read = by_slot.clip(0), by_slot >= 0
     means_cps, has_gaps = compute_moving_means(values, BLOCK_S), ~is_read.all(axis=1)
-    shares = compute_moving_means(is_read[has_gaps].astype(float), BLOCK_S)
+    shares = compute_moving_means(is_read[has_gaps], BLOCK_S)
     means_cps[has_gaps] /= shares.clip(1 / BLOCK_S)
     errors = np.where(is_read, values - means_cps, 0.0)
     squares = np.maximum(np.vecdot(errors, errors), values.sum(axis=1))
@@ -162,9 +162,11 @@ def _has_step(sigmas: Floats) -> bool:
 def _sum_harmonics(series: Floats) -> tuple[Floats, Floats]:
     """Return the frequencies, and the power [cells, frequencies] of their harmonics in nats."""
     length_s = PADDING_FACTOR * series.shape[1]
-    pairs = (series[:, :-1:2] + series[:, 1::2]).astype(np.float32)
-    spectra = np.fft.rfft(pairs, length_s // 2)
-    powers = (spectra.real**2 + spectra.imag**2) / series.shape[1]
+    # NumPy vectorizes over the rows in single precision only with a norm and without padding.
+    pairs = np.zeros((len(series), length_s // 2), np.float32)
+    pairs[:, : series.shape[1] // 2] = series[:, :-1:2] + series[:, 1::2]
+    spectra = np.fft.rfft(pairs, norm="ortho")
+    powers = (spectra.real**2 + spectra.imag**2) * (pairs.shape[1] / series.shape[1])
     first, end = length_s // MAX_PERIOD_S, length_s // MIN_PERIOD_S
     orders = range(1, HARMONIC_COUNT + 1)
     harmonics = [powers[:, order * first : order * end : order] for order in orders]
