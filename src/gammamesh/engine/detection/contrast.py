@@ -239,8 +239,10 @@ class Marginal(NamedTuple):
 
     def select(self, slots: Indexes) -> tuple[Floats, Floats]:
         """Return s and Q for templates that are zero outside `slots`."""
-        leakage = self.leakage[slots]
-        return self.scores[slots], np.diag(self.weights[slots]) - leakage @ leakage.T
+        leakage = self.leakage.take(slots, axis=0)
+        information = -leakage @ leakage.T
+        information.ravel()[:: len(slots) + 1] += self.weights[slots]
+        return self.scores[slots], information
 
     def project_templates(self, templates: Floats) -> Floats:
         """Return `hypotheses.project_templates` for `templates` over all slots."""

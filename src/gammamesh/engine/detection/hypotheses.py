@@ -49,7 +49,7 @@ def sum_logs(values: Floats) -> float:
 
 def project_templates(templates: Floats, scores: Floats, information: Floats) -> Floats:
     """Return [2, templates]: the score and the information of each template's amplitude."""
-    informations = np.einsum("ij,ij->i", templates @ information, templates)
+    informations = np.vecdot(templates @ information, templates)
     return np.array([templates @ scores, np.maximum(informations, 1e-30)])
 
 
