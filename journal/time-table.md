@@ -289,3 +289,11 @@ Runs 2 and 3 were repeated at commit 5ddac034, on the seed and duration of the s
 | Engine faults | 0 | 0 |
 
 At 2% loss one host **failed** the capture's test narrowly, with 226.3 B/s in 10 s against 225.5. At 10% loss, a node down in every region at once is still too much: the surviving nodes' radios stay full.
+
+## The questions for the runs of 0.5.0
+
+The last two fault runs were never checked against the promises, and one machine cannot hold 1,500 slow nodes. So separate machines must answer:
+
+1. With one replica of every region lost at once (a power loss, a partition or an empty disk), does the recorded history keep every promise and deadline, and how much later is each alarm than on the same counts without faults?
+2. Does a desk serve 20 consoles and 200 phones within 250 ms under the real decisions of 50,000 detectors?
+3. Do delay, bytes and CPU for each region agree within 20% at 2,000, 50,000 and 200,000 detectors?
