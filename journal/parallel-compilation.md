@@ -18,4 +18,8 @@ compiles whatever was missed; it found nothing.
 **What failed.** The first version was no faster. Numba passes variadic arguments to its fallback as one tuple, the warm-up raised after 3 s,
 and the last pass silently did all the work. The test therefore has a variadic kernel and a default argument, and counts cache misses.
 
+**A first start could fail.** On 1 of 97 fresh machines, the last warm-up raised a typing error for `np.empty`. The kernel has two signatures, so two workers probably
+overwrote each other's entry in its index. The interpreting process then compiled it with `Dispatcher.compile` still replaced, which broke Numba's own overloads, and Numba
+remembers such a failure. The replacement is now lifted for that call. A test that loses the entry gave the same error before the change.
+
 **Limit.** It replaces `Dispatcher.compile` in that one process, so it depends on Numba's internals, as the cache already does.

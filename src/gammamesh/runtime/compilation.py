@@ -59,7 +59,9 @@ def distribute_compilations(warm_up: Callable[[], None], executor: ProcessPoolEx
             names = kernel.py_func.__module__, kernel.py_func.__name__
             futures[kernel, signature] = executor.submit(_compile_kernel, *names, signature)
         if (future := futures.get((kernel, signature))) is None or future.done():
-            return compile_here(kernel, signature)
+            # On a cache miss Numba compiles its own functions too, and remembers if that failed.
+            with patch.object(Dispatcher, "compile", compile_here):
+                return compile_here(kernel, signature)
         return partial(interpret, kernel)
 
     with (
