@@ -6,6 +6,7 @@ from typing import TypeVar
 
 import numpy as np
 from numpy.random import Generator
+from scipy.spatial import KDTree
 
 from gammamesh.model.site import RegionLayout, Site
 from gammamesh.simulator.composed.events import (
@@ -73,6 +74,7 @@ class Composer:
         self.layouts = plan_city_regions(self.site)
         self.events: list[Event] = []
         self._points_m = np.column_stack([self.site.x_m, self.site.y_m])
+        self._tree = KDTree(self._points_m)
 
     def build_scenario(self, end_s: int, variant: str = "") -> Scenario:
         events = sorted((e for e in self.events if e.first_s < end_s), key=lambda e: e.first_s)
@@ -103,9 +105,8 @@ class Composer:
 
     def draw_position(self) -> Point:
         """Return a position that is uniform over the land between the detectors."""
-        low_m, high_m = self._points_m.min(axis=0), self._points_m.max(axis=0)
         while True:
-            x_m, y_m = self.generator.uniform(low_m, high_m).tolist()
+            x_m, y_m = self.generator.uniform(self._tree.mins, self._tree.maxes).tolist()
             if self.is_on_site((x_m, y_m)):
                 return x_m, y_m
 
@@ -362,11 +363,10 @@ class Composer:
         return np.asarray(np.linalg.norm(self._points_m - position_m, axis=1))
 
     def is_on_site(self, position_m: Point) -> bool:
-        offsets_m = self._points_m - position_m
-        depth_m = min(offsets_m.max(axis=0).min(), -offsets_m.min(axis=0).max())
+        depth_m = min(*(self._tree.maxes - position_m), *(position_m - self._tree.mins))
         return bool(
             (not self._margin_m or depth_m >= self._margin_m)
             and find_region(self.layouts, position_m) is not None
-            and self.measure_distances(position_m).min() <= MAX_DETECTOR_DISTANCE_M
+            and self._tree.query(position_m)[0] <= MAX_DETECTOR_DISTANCE_M
             and measure_water_distances(np.array([position_m]), self._water)[0] > 0
         )
