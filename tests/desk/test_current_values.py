@@ -15,7 +15,7 @@ from gammamesh.desk.readiness import _find_unready_reason
 from gammamesh.desk.store.database import DeskStore
 from gammamesh.desk.types.revisions import decode_revision, encode_revision
 from gammamesh.model.decision import Cause, Reason, Verdict
-from gammamesh.model.status import DetectorFault
+from gammamesh.model.status import DetectorFault, EngineHealth
 from gammamesh.protocol.codec.packed import pack_readings
 from gammamesh.region.ingest.silence import SilenceTracker
 from tests.desk.scripted_desk import CREDENTIALS, HEALTHY, build_decision, build_source, wait_until
@@ -162,6 +162,14 @@ def test_clear_shows_coverage_that_was_lost_after_its_decision(desk):
     assert desk.get_json("/api/regions/0")["covered_fraction"] == 0.93
     desk.link.status_changes[0] = {"health_sequence": 1}
     assert desk.get_json("/api/regions/0")["covered_fraction"] == 0.8
+
+
+def test_clear_does_not_show_the_empty_report_of_a_new_leader(desk):
+    desk.publish(build_decision(0, 1))
+    desk.link.health[0] = replace(HEALTHY, engine=EngineHealth())
+    desk.link.status_changes[0] = {"health_sequence": 1}
+    status = desk.get_json("/api/regions/0")
+    assert (status["verdict"], status["covered_fraction"]) == ("clear", 0.93)
 
 
 def test_coverage_that_silent_detectors_lost_is_a_detector_fault():

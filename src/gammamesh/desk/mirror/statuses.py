@@ -343,7 +343,9 @@ class RegionStatusCache:
             # Only the decision vouches for clear, but it is not renewed for a small loss of cover.
             limit_cps = decision.excluded_strength_cps or limit_cps
             is_newer = health is not None and status.health_sequence == sequence
-            if not (is_newer and _is_less_covered(coverage, decision)):
+            # A new leader reports every cell as blind until its engine has finished a second.
+            is_measured = coverage.blind_fraction < 1
+            if not (is_newer and is_measured and _is_less_covered(coverage, decision)):
                 coverage = decision
         record = RegionStatusRecord(
             region=region,
