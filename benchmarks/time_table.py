@@ -308,6 +308,11 @@ def print_machines(machines: dict[str, dict]) -> None:
     print_table("The machines that hosted the processes.", header, rows)
 
 
+def read_decisions(directory: Path) -> list[dict]:
+    lines = lzma.decompress((directory / "decisions.jsonl.xz").read_bytes())
+    return msgspec.json.Decoder().decode_lines(lines)
+
+
 def print_report(directory: Path) -> None:
     load = read_json(directory / "load.json", Load)
     scenario, traces = load.scenario, Traces(directory)
@@ -315,8 +320,7 @@ def print_report(directory: Path) -> None:
     machines = {p.stem: json.loads(p.read_text()) for p in sorted(directory.glob("machine-*.json"))}
     core_share = max(machine["core_share"] or 1.0 for machine in machines.values())
     run = Run(city, load, traces, machines, core_share)
-    lines = lzma.decompress((directory / "decisions.jsonl.xz").read_bytes())
-    decisions = msgspec.json.Decoder().decode_lines(lines)
+    decisions = read_decisions(directory)
     first_s, end_s = min(source.start_s for source in scenario.sources), scenario.duration_s
     alarms = list_alarms(city, load, traces, decisions)
     print_alarm_times(alarms)
@@ -345,8 +349,8 @@ def print_report(directory: Path) -> None:
     counts[start_s:] = world.draw_counts(start_s, end_s - start_s)
     result = score_decisions(decisions, scenario, counts, load.traffic)
     for machine in machines.values():
-        if "console_delay_ms" in machine:
-            result["console_delay_ms"] = machine["console_delay_ms"]
+        if "screen_delay_ms" in machine:
+            result["screen_delay_ms"] = machine["screen_delay_ms"]
         result["errors"] += machine["exceptions"]
         result["errors"] += [f"{name} has ended" for name in machine["exit_statuses"]]
         if not machine.get("capture", {}).get("is_within_budget", True):

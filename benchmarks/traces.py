@@ -10,7 +10,8 @@ import numpy as np
 from gammamesh.runtime.tracing import Activity, Progress, Trace
 
 ACTIVITIES = get_args(Activity)
-TOTALS = ("cpu_s", "engine_cpu_s", "disk_s", "sent_bytes", "reading_total")
+PROCESS_TOTALS = ("cpu_s", "engine_cpu_s", "disk_s", "sent_bytes")
+TOTALS = (*PROCESS_TOTALS, "reading_total")
 SAMPLE_COLUMNS = ("node", "region", "time_s", *TOTALS, *ACTIVITIES)
 MARK_COLUMNS = ("node", "region", "stage", "value", "time_s")
 
@@ -41,12 +42,18 @@ def _read_table(paths: list[Path], name: str, columns: tuple[str, ...]) -> np.re
 
 
 class Traces:
-    """`steps` has a row for each two consecutive samples of a replica, with the totals' changes."""
+    """`steps` has a row for each two consecutive samples of a replica, with the totals' changes.
+
+    The replicas of one process get equal shares of its `PROCESS_TOTALS`.
+    """
 
     def __init__(self, directory: Path) -> None:
         paths = sorted(directory.glob("traces-*.npz"))
         samples = _read_table(paths, "samples", SAMPLE_COLUMNS)
         changes = {name: np.diff(samples[name]) for name in SAMPLE_COLUMNS}
+        nodes = samples.node.astype(int)
+        replica_counts = np.bincount(np.unique([nodes, samples.region.astype(int)], axis=1)[0])
+        changes |= {name: changes[name] / replica_counts[nodes[1:]] for name in PROCESS_TOTALS}
         columns = {name: samples[name][1:] for name in SAMPLE_COLUMNS[:3]}
         columns |= {name: changes[name] for name in SAMPLE_COLUMNS[3:]}
         columns |= {"duration_s": changes["time_s"], "logged_count": samples.reading_total[1:]}
