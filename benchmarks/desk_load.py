@@ -1,6 +1,6 @@
 """A real desk process under load: start-up, CPU, reader latency, history and the console.
 
-    python benchmarks/desk_load.py --detectors 20000 --days 30
+    python benchmarks/desk_load.py --detectors 50000 --days 30 --incidents 499
 
 Prints one JSON object. Times are in milliseconds unless their name says otherwise.
 """
@@ -15,6 +15,7 @@ import socket
 import sys
 import tempfile
 import time
+from concurrent.futures import ProcessPoolExecutor
 from contextlib import ExitStack
 from pathlib import Path
 from typing import Annotated
@@ -26,11 +27,12 @@ import uvloop
 
 sys.path.insert(0, str(Path(__file__).parents[1]))
 
-from benchmarks.desk_readers import follow_stream, format_request, poll_overview
-from benchmarks.desk_workload import run_regions, write_history
+from benchmarks.desk_readers import follow_stream, format_request, measure_screens
+from benchmarks.desk_workload import UPDATES_PER_S, run_regions, write_history
 from benchmarks.workload import summarize_values
 from gammamesh.desk.credentials import CONTACT_FILE_NAME, DeskContact, read_json
 from gammamesh.model.config import Config
+from gammamesh.model.plan import ProcessPlan
 from gammamesh.planning.deployment.plan_files import get_plan_path, write_record
 from gammamesh.planning.deployment.planner import plan_deployment
 from gammamesh.runtime.resources import LOOPBACK, PortAllocator
@@ -39,7 +41,9 @@ from gammamesh.simulator.processes import GAMMAMESH_COMMAND
 from tests.desk.chromium import launch_chromium, open_console
 from tests.desk.scripted_desk import wait_until
 
-READER_COUNT = 100
+STREAM_COUNT = 100
+SCREEN_COUNTS = (20, 200)
+"""Consoles and phones."""
 REPEAT_COUNT = 5
 QUERIES = (
     "/api/regions",
@@ -67,11 +71,26 @@ async () => {
   return durations;
 }
 """
+PAINT_SCRIPT = """
+async (durationMs) => {
+  const { changes, state, sleep } = await import("/state.js");
+  const delaysMs = [];
+  let seenAt = Date.now() / 1000;
+  changes.addEventListener("change", () => {
+    const times = state.incidents.map((item) => item.updated_at).filter((time) => time > seenAt);
+    seenAt = Math.max(seenAt, ...times);
+    const recordDelays = () => delaysMs.push(...times.map((time) => Date.now() - 1000 * time));
+    requestAnimationFrame(() => setTimeout(recordDelays));
+  });
+  await sleep(durationMs);
+  return delaysMs;
+}
+"""
 
 
-async def measure_readers(process, contact, read, reader_count, duration_s, background_path=None):
+async def measure_streams(process, contact, stream_count, duration_s, background_path=None):
     delays_ms = []
-    tasks = [asyncio.create_task(read(contact, delays_ms)) for _ in range(reader_count)]
+    tasks = [asyncio.create_task(follow_stream(contact, delays_ms)) for _ in range(stream_count)]
     cpu_before_s = sum(process.cpu_times()[:2])
     deadline = time.monotonic() + duration_s
     while background_path and time.monotonic() < deadline:
@@ -88,7 +107,7 @@ def time_query(contact: DeskContact, path: str) -> tuple[float, int]:
     """Return the milliseconds until the last byte, and the size of the response."""
     with socket.create_connection((LOOPBACK, httpx.URL(contact.url).port)) as connection:
         started = time.perf_counter()
-        connection.sendall(format_request(contact, path))
+        connection.sendall(format_request(contact.viewer_token, path))
         first_chunk = connection.recv(2**20)
         assert b" 200 " in first_chunk[:16], (path, first_chunk[:300])
         size = len(first_chunk) + sum(map(len, iter(lambda: connection.recv(2**20), b"")))
@@ -109,7 +128,33 @@ def measure_console(contact: DeskContact) -> dict:
     return {"loads": loads_ms, "pan_frame": summarize_values(frames_ms)}
 
 
-def measure_desk(command: list[str], contact_path: Path, is_busy, duration_s: int) -> dict:
+def measure_busy_screens(
+    process, contact: DeskContact, deployment_id: str, duration_s: int
+) -> dict:
+    """`painted` is the delay until the next frame of one further console, in Chromium."""
+    with ExitStack() as stack:
+        pool = stack.enter_context(ProcessPoolExecutor(1, multiprocessing.get_context("spawn")))
+        pool.submit(summarize_values, []).result()  # Its imports precede the measurement.
+        page, result = None, {}
+        if shutil.which("chromium"):
+            browser = stack.enter_context(launch_chromium())
+            page = browser.new_page(viewport={"width": 1920, "height": 1080})
+            open_console(page, contact.url, contact.viewer_token)
+        cpu_before_s = sum(process.cpu_times()[:2])
+        delays = pool.submit(measure_screens, contact, deployment_id, SCREEN_COUNTS, duration_s)
+        if page is not None:
+            result["painted"] = summarize_values(page.evaluate(PAINT_SCRIPT, 1000 * duration_s))
+        result |= delays.result()
+        result["desk_cores"] = round((sum(process.cpu_times()[:2]) - cpu_before_s) / duration_s, 3)
+    return result
+
+
+def measure_desk(
+    plan: ProcessPlan, directory: Path, is_busy, incident_count: int, duration_s: int
+) -> dict:
+    command = [*GAMMAMESH_COMMAND, "desk", "--plan", directory, "--name", plan.name]
+    command += ["--data", directory, "--port", "0"]
+    contact_path = directory / CONTACT_FILE_NAME
     started = time.perf_counter()
     with psutil.Popen(command) as process, ExitStack() as stack:
         stack.callback(process.terminate)
@@ -125,9 +170,7 @@ def measure_desk(command: list[str], contact_path: Path, is_busy, duration_s: in
         result["all_confirmed_s"] = round(time.perf_counter() - started, 2)
         result["event_id_size"] = len(client.get("/api/regions").headers["X-Cursor"])
         time.sleep(10)
-        result["idle"] = uvloop.run(measure_readers(process, contact, None, 0, duration_s))[
-            "desk_cores"
-        ]
+        result["idle"] = uvloop.run(measure_streams(process, contact, 0, duration_s))["desk_cores"]
         result["idle_memory_mb"] = round(process.memory_info().rss / 1e6)
         for path in QUERIES:
             times_ms, sizes = zip(
@@ -137,13 +180,14 @@ def measure_desk(command: list[str], contact_path: Path, is_busy, duration_s: in
         if shutil.which("chromium"):
             result["quiet_console"] = measure_console(contact)
         is_busy.set()
-        for name, read, background_path in (
-            ("streams", follow_stream, None),
-            ("streams_during_export", follow_stream, "/api/regions/0/decisions"),
-            ("consoles", poll_overview, None),
+        time.sleep(incident_count / UPDATES_PER_S)
+        for name, path in (
+            ("streams", None),
+            ("streams_during_export", "/api/regions/0/decisions"),
         ):
-            arguments = (read, READER_COUNT, duration_s, background_path)
-            result[name] = uvloop.run(measure_readers(process, contact, *arguments))
+            arguments = (STREAM_COUNT, duration_s, path)
+            result[name] = uvloop.run(measure_streams(process, contact, *arguments))
+        result["screens"] = measure_busy_screens(process, contact, plan.deployment_id, duration_s)
         if shutil.which("chromium"):
             result["busy_console"] = measure_console(contact)
         result["final_memory_mb"] = round(process.memory_info().rss / 1e6)
@@ -154,6 +198,7 @@ def measure_desk(command: list[str], contact_path: Path, is_busy, duration_s: in
 def main(
     detector_count: Annotated[int, typer.Option("--detectors", min=400)] = 20_000,
     day_count: Annotated[int, typer.Option("--days", min=1)] = 30,
+    incident_count: Annotated[int, typer.Option("--incidents", help="At most one a region.")] = 50,
     duration_s: int = 20,
 ) -> None:
     ports = PortAllocator()
@@ -173,16 +218,15 @@ def main(
         sequences = asyncio.run(write_history(desk_plan, directory, day_count))
         context = multiprocessing.get_context("fork")
         is_busy = context.Event()
-        regions = context.Process(target=run_regions, args=(node_plan, sequences, is_busy))
+        arguments = (node_plan, sequences, is_busy, incident_count)
+        regions = context.Process(target=run_regions, args=arguments)
         regions.start()
         stack.callback(regions.terminate)
-        command = [*GAMMAMESH_COMMAND, "desk", "--plan", name, "--name", desk_plan.name]
-        command += ["--data", name, "--port", "0"]
         result = {"regions": len(sequences), "stored_decisions": sum(sequences)}
         result["store_mb"] = round(
             sum(path.stat().st_size for path in directory.glob("*.sqlite")) / 1e6
         )
-        result |= measure_desk(command, directory / CONTACT_FILE_NAME, is_busy, duration_s)
+        result |= measure_desk(desk_plan, directory, is_busy, incident_count, duration_s)
     print(json.dumps(result | {"load_average": os.getloadavg()[0]}))
 
 

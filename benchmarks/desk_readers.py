@@ -7,29 +7,27 @@ import time
 from contextlib import suppress
 
 import httpx
+import msgspec
+import uvloop
 
+from benchmarks.workload import summarize_values
 from gammamesh.desk.credentials import DeskContact
+from gammamesh.desk.patrol_links import LINK_LIFETIME_S, LinkSigner, PatrolLink
 from gammamesh.runtime.resources import LOOPBACK
 
-CONSOLE_POLL_INTERVAL_S = 0.1
+MIN_POLL_INTERVAL_S = 0.1
 
 
-def format_request(contact: DeskContact, path: str) -> bytes:
-    headers = f"Host: desk\r\nConnection: close\r\nAuthorization: Bearer {contact.viewer_token}"
+def format_request(token: str, path: str, connection: str = "close") -> bytes:
+    """For a raw connection: a full HTTP client would dominate the measurement."""
+    headers = f"Host: desk\r\nConnection: {connection}\r\nAuthorization: Bearer {token}"
     return f"GET {path} HTTP/1.1\r\n{headers}\r\n\r\n".encode()
 
 
-async def open_request(contact: DeskContact, path: str):
-    """Send a request on a raw connection: a full HTTP client would dominate the measurement."""
-    reader, writer = await asyncio.open_connection(
-        LOOPBACK, httpx.URL(contact.url).port, limit=2**26
-    )
-    writer.write(format_request(contact, path))
-    return reader, writer
-
-
 async def follow_stream(contact: DeskContact, delays_ms: list[float]) -> None:
-    reader, writer = await open_request(contact, "/api/events?start=now")
+    port = httpx.URL(contact.url).port
+    reader, writer = await asyncio.open_connection(LOOPBACK, port, limit=2**26)
+    writer.write(format_request(contact.viewer_token, "/api/events?start=now"))
     try:
         await reader.readuntil(b"\r\n\r\n")
         buffer = b""
@@ -44,37 +42,99 @@ async def follow_stream(contact: DeskContact, delays_ms: list[float]) -> None:
         writer.close()
 
 
-async def poll_overview(contact: DeskContact, delays_ms: list[float]) -> None:
-    """Poll as the console does, and time each incident update that is new to this reader."""
-    revision, seen_at = -1, time.time()
-    await asyncio.sleep(random.random())
-    while True:
-        next_poll_time = time.monotonic() + CONSOLE_POLL_INTERVAL_S
-        reader, writer = await open_request(contact, f"/api/overview?revision={revision}")
-        try:
-            header = await reader.readuntil(b"\r\n\r\n")
-            body = await reader.readexactly(int(re.search(rb"content-length: (\d+)", header)[1]))
-        finally:
-            writer.close()
-        updates = [float(text) for text in re.findall(rb'"updated_at":([0-9.]+)', body)]
-        if revision >= 0:
-            delays_ms += [1000 * (time.time() - value) for value in updates if value > seen_at]
-        revision, seen_at = (
-            int(re.match(rb'{"revision":(\d+)', body)[1]),
-            max(updates, default=seen_at),
-        )
-        await asyncio.sleep(next_poll_time - time.monotonic())
+class IncidentUpdate(msgspec.Struct):
+    incident: str
+    state: str
+    updated_at: float
 
 
-def measure_consoles(contact: DeskContact, console_count: int, duration_s: float) -> list[float]:
-    """Return the milliseconds from each update of an incident until each console had it."""
-    delays_ms: list[float] = []
+class OverviewFields(msgspec.Struct):
+    incidents: list[IncidentUpdate | str]
+    revision: int | None = None
 
-    async def run_consoles() -> None:
+
+class OverviewChanges(msgspec.Struct):
+    version: int
+    fields: OverviewFields
+
+
+class Poller:
+    """A browser's persistent connection, with at least MIN_POLL_INTERVAL_S between requests."""
+
+    def __init__(self, contact: DeskContact) -> None:
+        self._port = httpx.URL(contact.url).port
+        self._next_time = time.monotonic() + random.random()
+        self._streams = None
+
+    async def read_document(self, path: str, token: str, document_type: type):
+        await asyncio.sleep(self._next_time - time.monotonic())
+        self._next_time = time.monotonic() + MIN_POLL_INTERVAL_S
+        self._streams = self._streams or await asyncio.open_connection(LOOPBACK, self._port)
+        reader, writer = self._streams
+        writer.write(format_request(token, path, "keep-alive"))
+        header = await reader.readuntil(b"\r\n\r\n")
+        body = await reader.readexactly(int(re.search(rb"content-length: (\d+)", header)[1]))
+        return msgspec.json.decode(body, type=document_type)
+
+
+class Screens:
+    """Consoles and phones, which poll as their pages do."""
+
+    def __init__(self, contact: DeskContact, deployment_id: str) -> None:
+        self._contact = contact
+        self._signer = LinkSigner(contact.operator_token, deployment_id)
+        self._active_ids: set[str] = set()
+        self.delays_ms: dict[str, list[float]] = {"console": [], "phone": []}
+
+    async def run_console(self) -> None:
+        poller, token = Poller(self._contact), self._contact.viewer_token
+        revision, version, update_times = -1, -1, {}
+        while True:
+            path = f"/api/overview/changes?revision={revision}&since={version}"
+            changes = await poller.read_document(path, token, OverviewChanges)
+            for item in changes.fields.incidents:
+                if isinstance(item, str) or update_times.get(item.incident) == item.updated_at:
+                    continue
+                update_times[item.incident] = item.updated_at
+                if version >= 0:
+                    self.delays_ms["console"].append(1000 * (time.time() - item.updated_at))
+                if item.state == "active":
+                    self._active_ids.add(item.incident)
+                else:
+                    self._active_ids.discard(item.incident)
+            revision, version = changes.fields.revision or revision, changes.version
+
+    async def run_phone(self) -> None:
+        """Follow a random active incident until its signal is lost, and then another."""
+        poller = Poller(self._contact)
+        while True:
+            while not self._active_ids:
+                await asyncio.sleep(MIN_POLL_INTERVAL_S)
+            incident_id = random.choice(list(self._active_ids))
+            link = PatrolLink(incident_id, int(time.time()) + LINK_LIFETIME_S)
+            token = self._signer.build_url("", link).partition("#")[2]
+            view = await poller.read_document("/api/patrol", token, IncidentUpdate)
+            while view.state == "active":
+                seen_at, path = view.updated_at, f"/api/patrol?updated_at={view.updated_at}"
+                view = await poller.read_document(path, token, IncidentUpdate)
+                if view.updated_at != seen_at:
+                    self.delays_ms["phone"].append(1000 * (time.time() - view.updated_at))
+
+
+def measure_screens(
+    contact: DeskContact, deployment_id: str, counts: tuple[int, int], duration_s: float
+) -> dict[str, dict]:
+    """Summarize the milliseconds from the desk's receipt of a decision until a client has it.
+
+    `counts` are those of the consoles and the phones. Each decision counts once for each client.
+    """
+    screens = Screens(contact, deployment_id)
+    clients = [screens.run_console] * counts[0] + [screens.run_phone] * counts[1]
+
+    async def run_clients() -> None:
         with suppress(TimeoutError):
             async with asyncio.timeout(duration_s):
-                consoles = [poll_overview(contact, delays_ms) for _ in range(console_count)]
-                await asyncio.gather(*consoles)
+                await asyncio.gather(*(run_client() for run_client in clients))
 
-    asyncio.run(run_consoles())
-    return delays_ms
+    uvloop.run(run_clients())
+    return {name: summarize_values(values) for name, values in screens.delays_ms.items()}

@@ -32,10 +32,10 @@ import psutil
 import typer
 
 from benchmarks.capture import capture_ports, summarize_capture
-from benchmarks.desk_readers import measure_consoles
+from benchmarks.desk_readers import measure_screens
 from benchmarks.measurement import list_log_exceptions, measure_cpu, measure_memory, subtract_cpu
 from benchmarks.traces import write_traces
-from benchmarks.workload import WARM_UP_S, Load, build_load, summarize_ages, summarize_values
+from benchmarks.workload import WARM_UP_S, Load, build_load, summarize_ages
 from gammamesh.desk.client import DeskClient, DeskError
 from gammamesh.desk.credentials import CONTACT_FILE_NAME, CREDENTIALS_FILE_NAME, DeskContact
 from gammamesh.importers.config_file import read_config
@@ -215,6 +215,7 @@ def run_machine(
     capture_s: Annotated[int, typer.Option(help="Capture the links for the last seconds.")] = 0,
     drain_s: Annotated[int, typer.Option(help="How long to run after the last count.")] = 15,
     consoles: Annotated[int, typer.Option(help="They poll the second desk, without TLS.")] = 0,
+    phones: Annotated[int, typer.Option(help="They follow incidents that the consoles see.")] = 0,
     secrets: Annotated[Path | None, typer.Option(help="See multi_machine_history.")] = None,
     listen_host: Annotated[str, typer.Option(help="For a desk's HTTPS.")] = "127.0.0.1",
 ) -> None:
@@ -245,7 +246,13 @@ def run_machine(
         pool = stack.enter_context(ProcessPoolExecutor(1, multiprocessing.get_context("spawn")))
         duration_s = clock.convert_site_time(scenario.duration_s) - time.time()
         polls = [
-            pool.submit(measure_consoles, read_contact(record), consoles, duration_s)
+            pool.submit(
+                measure_screens,
+                read_contact(record),
+                plan.deployment_id,
+                (consoles, phones),
+                duration_s,
+            )
             for record in records
             if consoles and record.name == "desk-1"
         ]
@@ -253,7 +260,7 @@ def run_machine(
         clock.sleep_until(scenario.duration_s + drain_s)
         for poll in polls:
             error = poll.exception()
-            result["console_delay_ms"] = repr(error) if error else summarize_values(poll.result())
+            result["screen_delay_ms"] = repr(error) if error else poll.result()
         result["exit_statuses"] = group.reap_processes()
     for follower in followers:
         follower.write_results(results)

@@ -87,6 +87,7 @@ Its figures and module names are those of its day, and the [manual](../README.md
 ## The desk and responders
 
 - [The desk has layers, and one function decides whether a notification waits](desk-layers.md)
+- [The desk and its screens at a working port](desk-at-scale.md)
 - [Desks of different versions refuse each other](desk-version-check.md)
 - [A desk served a partial or unknown state as if it were whole](partial-state.md)
 - [Incidents and operator records at two desks](operator-records.md)

@@ -1,6 +1,7 @@
 """A patrol's link: what it opens, and when it ends."""
 
 import time
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import httpx
 import pytest
@@ -8,6 +9,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 from pyproj import Transformer
 
+from gammamesh.desk.api import patrol
 from gammamesh.desk.geography import Geography
 from gammamesh.desk.patrol_links import LinkSigner, PatrolLink
 from gammamesh.model.config import Config
@@ -176,3 +178,15 @@ def test_a_heading_is_from_true_north():
     geography = Geography(build_plan().layouts, "EPSG:32632")
     assert geography.compute_heading_deg(x_m, y_m, (0.0, 2.0)) == 357.4
     assert geography.compute_heading_deg(x_m, y_m, (0.0, 0.0)) is None
+
+
+def test_a_view_waits_for_the_next_update_of_its_own_incident(desk, dispatch, monkeypatch):
+    monkeypatch.setattr(patrol, "UPDATE_WAIT_S", 60)
+    seen_at = request_as_patrol(desk, dispatch["url"]).json()["updated_at"]
+    path = f"/api/patrol?updated_at={seen_at}"
+    with ThreadPoolExecutor(1) as pool:
+        response = pool.submit(request_as_patrol, desk, dispatch["url"], path, "GET", timeout=60)
+        desk.publish(build_decision(1, 2, build_source("1-1", y_m=610.0)))
+        assert not wait([response], 0.5).done
+        desk.publish(build_decision(0, 2, build_source("0-1", x_m=123.0)))
+        assert response.result(30).json()["x_m"] == 123

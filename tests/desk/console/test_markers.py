@@ -7,7 +7,7 @@ from playwright.sync_api import expect
 from shapely import box
 
 from gammamesh.desk.site_map import Outline
-from tests.desk.console.screen import Screen, build_alarm_source
+from tests.desk.console.screen import REGION_CENTERS_M, Screen, build_alarm_source
 
 pytestmark = pytest.mark.browser
 
@@ -95,3 +95,23 @@ def test_a_click_on_a_zoomed_map_selects_the_position_under_the_pointer(screen):
     page.mouse.click(*get_rectangle(marker).centroid.coords[0])
     position_m = [float(page.get_by_label(f"{axis} (m)").input_value()) for axis in "xy"]
     assert position_m == pytest.approx([100.0, 120.0], abs=1.5)
+
+
+def test_a_long_queue_is_paged_and_every_incident_keeps_a_marker(screen):
+    page = screen.page
+    for region, (x_m, y_m) in enumerate(REGION_CENTERS_M):
+        sources = [
+            build_alarm_source(f"{region}-{n + 2}", 4.0 + n, x_m=x_m + 40 * n - 150, y_m=y_m)
+            for n in range(8)
+        ]
+        screen.publish(*sources, region=region)
+    cards, labels = screen.panel.locator(".card.incident"), page.locator(".marker span")
+    expect(screen.panel).to_contain_text("Not listed: 2 incidents, 2 of them not acknowledged.")
+    expect(page.locator(".marker")).to_have_count(32)
+    for button, count in ("Show more", 32), ("Show fewer", 30):
+        screen.get_button(button).click()
+        expect(cards).to_have_count(count)
+        expect(labels).to_have_count(count)
+    page.get_by_role("link", name="3-2", exact=True).click()
+    expect(page.locator(".marker:not(.outside) span", has_text="3-2")).to_be_visible()
+    expect(page).to_have_url(f"{screen.desk.url}/#/incident/3-2")

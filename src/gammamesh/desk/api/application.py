@@ -33,6 +33,7 @@ from gammamesh.desk.api import (
 )
 from gammamesh.desk.api.errors import EXCEPTION_HANDLERS
 from gammamesh.desk.api.overview import OverviewCache
+from gammamesh.desk.api.overview_changes import OverviewVersions
 from gammamesh.desk.api.parameters import check_query_parameters
 from gammamesh.desk.api.support import schema_components
 from gammamesh.desk.client import VERSION_HEADER
@@ -119,6 +120,7 @@ def build_application(desk: Desk) -> ASGIApp:
     application.state.spectrum_cache = SpectrumCache()
     application.state.buffered_upload_size = 0
     application.state.overview_cache = OverviewCache(desk)
+    application.state.overview_versions = OverviewVersions()
     for module in (
         regions,
         evidence,

@@ -12,6 +12,7 @@ from gammamesh.desk.api.access import ViewerDesk
 from gammamesh.desk.api.health import build_desk_health, build_region_health
 from gammamesh.desk.api.metrics import Snapshot
 from gammamesh.desk.api.overview import Overview
+from gammamesh.desk.api.overview_changes import OverviewChanges
 from gammamesh.desk.api.support import build_json_response, check_region, describe_route
 from gammamesh.desk.patrol_links import LINK_LIFETIME_S
 from gammamesh.desk.service import Desk
@@ -26,6 +27,8 @@ from gammamesh.desk.types.wording import (
 )
 
 OVERVIEW_WAIT_S = 1.0
+
+SeenRevision = Annotated[int, Query(description="Wait up to 1 s for another revision.")]
 
 router = APIRouter(tags=["console"])
 
@@ -83,14 +86,23 @@ async def get_site(desk: ViewerDesk, request: Request) -> Response:
 
 
 @router.get("/api/overview", **describe_route(Overview))
-async def get_overview(
-    desk: ViewerDesk,
-    request: Request,
-    revision: Annotated[int, Query(description="Wait up to 1 s for another revision.")] = -1,
-) -> Response:
+async def get_overview(desk: ViewerDesk, request: Request, revision: SeenRevision = -1) -> Response:
     """Every status and everything open, in one consistent document."""
     await desk.supervisor.changed.wait_for_change(revision, OVERVIEW_WAIT_S)
     return build_json_response(await request.app.state.overview_cache.read_json())
+
+
+@router.get("/api/overview/changes", **describe_route(OverviewChanges))
+async def get_overview_changes(
+    desk: ViewerDesk,
+    request: Request,
+    revision: SeenRevision = -1,
+    since: Annotated[int, Query(description="The `version` of an earlier answer.")] = -1,
+) -> Response:
+    """The overview without what is unchanged. An unknown `since` yields all of it."""
+    await desk.supervisor.changed.wait_for_change(revision, OVERVIEW_WAIT_S)
+    overview = await request.app.state.overview_cache.read_overview()
+    return build_json_response(request.app.state.overview_versions.build_changes(overview, since))
 
 
 @router.get("/api/health", **describe_route(DeskHealth))

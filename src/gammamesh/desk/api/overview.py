@@ -90,21 +90,28 @@ class OverviewCache:
     def __init__(self, desk: Desk) -> None:
         self._desk = desk
         self._inputs: tuple[StatusSnapshot, int, int] | None = None
-        self._data = b""
+        self._overview: Overview | None = None
+        self._data: bytes | None = None
         self._health = HealthSummary([], [], [], [], [])
         self._health_expiry = -math.inf
         self._blind_regions: list[int] = []
 
     async def read_json(self) -> bytes:
+        overview = await self.read_overview()
+        self._data = self._data or msgspec.json.encode(overview)
+        return self._data
+
+    async def read_overview(self) -> Overview:
+        """Return the same object until one of its inputs changes."""
         desk = self._desk
         snapshot = await desk.statuses.read_snapshot()
         revision = desk.supervisor.changed.revision
         inputs = snapshot, revision, desk.log.replicated_count
-        if self._inputs != inputs:
-            self._inputs = inputs
+        if self._overview is None or self._inputs != inputs:
+            self._inputs, self._data = inputs, None
             unreplicated_ids = desk.log.list_unreplicated_ids()
             unreplicated_ids += desk.attachments.list_unreplicated_ids()
-            overview = Overview(
+            self._overview = Overview(
                 revision=revision,
                 site_time_s=desk.clock.read_site_time(),
                 unix_time=time.time(),
@@ -123,8 +130,7 @@ class OverviewCache:
                 late_record_ids=[item.overruled.id for item in desk.logins.late_actions],
                 session_revision=desk.logins.count_identity_records(),
             )
-            self._data = msgspec.json.encode(overview)
-        return self._data
+        return self._overview
 
     def _build_row(self, status: RegionStatusRecord) -> RegionRow:
         row = RegionRow(*get_row_fields(status))

@@ -5,7 +5,7 @@ import time
 from dataclasses import dataclass
 from typing import Annotated, Any
 
-from fastapi import APIRouter, Depends, HTTPException, Request, Response
+from fastapi import APIRouter, Depends, HTTPException, Query, Request, Response
 from msgspec import Struct
 
 from gammamesh.desk.api.access import BearerToken
@@ -29,6 +29,7 @@ from gammamesh.desk.types.text import Text
 
 PATH_PREFIX = "/api/patrol"
 MAX_REPORT_COUNT = 200
+UPDATE_WAIT_S = 1.0
 
 router = APIRouter(prefix=PATH_PREFIX, tags=["patrol"])
 
@@ -41,7 +42,8 @@ class PatrolView(Struct, kw_only=True):
     """One incident, without its detectors and its operators' records.
 
     `patrol` is null for a read-only link. `age_s` is that of the estimate. Unless `is_current`,
-    no newer one can arrive. `track` holds (latitude, longitude). `records` are the patrol's own.
+    no newer one can arrive. It reached this desk at the Unix time `updated_at`.
+    `track` holds (latitude, longitude). `records` are the patrol's own.
     """
 
     site_name: str
@@ -61,6 +63,7 @@ class PatrolView(Struct, kw_only=True):
     speed_m_s: float
     track: list[tuple[float | None, float | None]]
     age_s: float
+    updated_at: float
     is_current: bool
     patrol: str | None
     message: str
@@ -130,9 +133,19 @@ Patrol = Annotated[PatrolAuthor, Depends(authorize_patrol)]
 
 
 @router.get("", **describe_route(PatrolView))
-async def get_patrol_view(author: Patrol) -> Response:
+async def get_patrol_view(
+    author: Patrol,
+    updated_at: Annotated[float, Query(description="Wait up to 1 s for another value.")] = -1,
+) -> Response:
     """The link's incident. 410 says why the link has expired."""
-    desk, link, incident = author.desk, author.link, author.require_incident()
+    desk, link = author.desk, author.link
+
+    def is_updated() -> bool:
+        entry = desk.incidents.find_entry(link.incident)
+        return entry is None or entry.incident.updated_at != updated_at
+
+    await desk.supervisor.changed.wait_until(is_updated, UPDATE_WAIT_S)
+    incident = author.require_incident()
     dispatch = find_dispatch_record(incident, link.dispatch, "dispatch")
     view = PatrolView(
         site_name=desk.config.desk.site_name,
@@ -152,6 +165,7 @@ async def get_patrol_view(author: Patrol) -> Response:
         speed_m_s=incident.speed_m_s,
         track=[desk.geography.convert_to_degrees(item.x_m, item.y_m) for item in incident.track],
         age_s=max(0.0, desk.clock.read_site_time() - (incident.last_seen_s or incident.last_s)),
+        updated_at=incident.updated_at,
         is_current=desk.is_watched(incident.region),
         patrol=link.patrol if link.dispatch else None,
         message=dispatch.text if dispatch else "",

@@ -307,6 +307,9 @@ export const actions = {
   silenceDisconnection() {
     state.isDisconnectionSilenced = true;
   },
+  listIncidents({ count }) {
+    state.listedIncidentCount = Number(count);
+  },
   toggleLayer({ layer }) {
     if (!state.hiddenLayers.delete(layer)) state.hiddenLayers.add(layer);
   },

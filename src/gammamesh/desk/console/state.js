@@ -43,11 +43,16 @@ const RESPONSE_FIELDS = [
   "void_records",
 ];
 
+/** A card costs 0.3 ms in each update, so a port's 700 would delay it (journal/desk-at-scale.md). */
+export const INCIDENT_PAGE_SIZE = 30;
+
 export const state = {
   site: null,
   overview: null,
   regions: [],
   incidents: [],
+  /** The queue lists so many of `incidents`, and the map labels so many. */
+  listedIncidentCount: INCIDENT_PAGE_SIZE,
   conditions: [],
   isOperator: false,
   hasPersonalLogin: false,
@@ -94,11 +99,11 @@ export const sleep = (delayMs) => new Promise((resolve) => setTimeout(resolve, d
 export async function followOverview(handleRefusal, loadSession) {
   while (state.signOutStage === null) {
     const pause = document.hidden && state.isConnected ? null : sleep(MIN_POLL_INTERVAL_MS);
-    const revision = state.isConnected ? state.overview.revision : -1;
+    const { revision = -1, version = -1 } = state.isConnected ? state.overview : {};
     try {
       if (!state.isConnected && state.overview) await reloadIfSiteChanged();
-      const path = `api/overview?revision=${revision}`;
-      const overview = await requestJson(path, { timeoutMs: CONNECTION_TIMEOUT_MS });
+      const path = `api/overview/changes?revision=${revision}&since=${version}`;
+      const overview = applyChanges(await requestJson(path, { timeoutMs: CONNECTION_TIMEOUT_MS }));
       if (!state.isConnected || overview.session_revision !== state.overview.session_revision)
         await loadSession();
       adoptOverview(overview);
@@ -113,6 +118,18 @@ export async function followOverview(handleRefusal, loadSession) {
     }
     await pause;
   }
+}
+
+/** Return the new overview. An id stands for the last overview's incident, or for its condition. */
+function applyChanges({ version, fields }) {
+  const resolveIds = (items, earlierItems = []) => {
+    const itemsById = new Map(earlierItems.map((item) => [item.incident, item]));
+    return items.map((item) => (typeof item === "string" ? itemsById.get(item) : item));
+  };
+  const { overview } = state;
+  const incidents = resolveIds(fields.incidents, overview?.incidents);
+  const conditions = resolveIds(fields.attention.conditions, overview?.attention.conditions);
+  return { ...overview, ...fields, version, incidents, attention: { ...fields.attention, conditions } };
 }
 
 let isProbing = false;
@@ -209,8 +226,16 @@ export function expireVerdicts() {
 /** True if a known source or an all-clear accounts for `incident`. */
 export const isExplained = (incident) => ["explained", "closed"].includes(incident.attention);
 
-export const findIncident = (id, incidents = state.incidents) =>
-  incidents.find((item) => item.incident === id || item.merged_incidents.includes(id));
+const incidentIndexes = new WeakMap();
+
+/** `incidents` must not change afterward. If several of them have `id`, the first is returned. */
+export function findIncident(id, incidents = state.incidents) {
+  if (!incidentIndexes.has(incidents)) {
+    const listEntries = (item) => [item.incident, ...item.merged_incidents].map((key) => [key, item]);
+    incidentIndexes.set(incidents, new Map(incidents.flatMap(listEntries).reverse()));
+  }
+  return incidentIndexes.get(incidents).get(id);
+}
 
 export const findKnownSource = (id) => state.overview.known_sources.find((item) => item.id === id);
 

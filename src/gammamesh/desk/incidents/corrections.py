@@ -111,6 +111,8 @@ def revoke_overruled_registrations(
         if item.revoked_by != SYSTEM_OPERATOR
     }
     for incident, revision, evidence, assessment in entries:
+        if not revision.known_sources:
+            continue
         keys = {history.key for history in evidence.histories}
         sequences = {item.region: item.newest_sequence for item in evidence.histories}
         sources = [by_id[key] for key in revision.known_sources if key in by_id]

@@ -7,6 +7,9 @@ const MIN_SPACING_PX = 2.5;
 const LABEL_SPACING_PX = 70;
 
 export class DetectorLayer {
+  #dotsImage = document.createElement("canvas");
+  #dotsKey = null;
+
   constructor(site, spacingM) {
     this.site = site;
     this.spacingM = spacingM;
@@ -17,7 +20,7 @@ export class DetectorLayer {
     if (state.hiddenLayers.has("detectors")) return;
     const spacingPx = this.spacingM * camera.scale;
     // Denser dots would merge into a uniform gray.
-    if (spacingPx >= MIN_SPACING_PX) this.#drawDots(context, camera, spacingPx);
+    if (spacingPx >= MIN_SPACING_PX) this.#copyDots(context, camera, spacingPx);
     const armPx = Math.min(5, Math.max(1.5, spacingPx / 8));
     context.beginPath();
     for (const id of state.overview.health.silent_detectors) {
@@ -31,6 +34,23 @@ export class DetectorLayer {
     }
     Object.assign(context, { strokeStyle: "#f2b544", lineWidth: armPx > 3 ? 1.8 : 1 });
     context.stroke();
+  }
+
+  /** Each new verdict repaints the layers, but only the camera moves the 50,000 dots. */
+  #copyDots(context, camera, spacingPx) {
+    const { x, y, scale, width, height } = camera;
+    const image = this.#dotsImage;
+    const transform = context.getTransform();
+    const key = [x, y, scale, width, height, transform.a].join();
+    if (key !== this.#dotsKey) {
+      this.#dotsKey = key;
+      Object.assign(image, { width: context.canvas.width, height: context.canvas.height });
+      image.getContext("2d").setTransform(transform);
+      this.#drawDots(image.getContext("2d"), camera, spacingPx);
+    }
+    context.resetTransform();
+    context.drawImage(image, 0, 0);
+    context.setTransform(transform);
   }
 
   #drawDots(context, camera, spacingPx) {

@@ -34,7 +34,9 @@ export function drawOverlays(context, camera) {
       context.lineTo(camera.toScreenX(xM), camera.toScreenY(yM));
     Object.assign(context, { strokeStyle: `${color}b0`, lineWidth: 2, lineJoin: "round" });
     context.stroke();
-    draw(incident, color, incident.state === "active" ? [] : [5, 4]);
+    // The incident's marker would cover a smaller circle.
+    if (incident.radius_m * camera.scale >= MIN_RADIUS_PX)
+      draw(incident, color, incident.state === "active" ? [] : [5, 4]);
   }
   const draft = getDraft(getKnownSourceDraftKey());
   if (draft.shape) draw(parseArea(draft), "#ffffff", [6, 4]);

@@ -31,6 +31,7 @@ export class MapView {
   #ownView = null;
   #focusedRoute = null;
   #contentKey = "";
+  #dots = new WeakMap();
 
   constructor(container, handleClick) {
     const { site } = state;
@@ -155,11 +156,7 @@ export class MapView {
       const corner = [camera.toScreenX(x_m), camera.toScreenY(y_m)].map((px) => px - DOT_RADIUS_PX);
       layout.reserveBox([...corner, 2 * DOT_RADIUS_PX, 2 * DOT_RADIUS_PX]);
     }
-    const edgePoints = [];
-    updateChildren(
-      this.markers,
-      state.incidents.map((item, rank) => this.#renderMarker(item, rank, edgePoints, layout)),
-    );
+    updateChildren(this.markers, this.#renderMarkers(layout));
     this.placeLayer.draw(context, camera, layout);
     drawOverlays(context, camera);
     context.restore();
@@ -210,29 +207,57 @@ export class MapView {
     return corner;
   }
 
-  /** A marker that is out of view stays at the map's edge, so an alarm is never hidden. */
-  #renderMarker(incident, rank, edgePoints, layout) {
+  /**
+   * An incident in the queue that is out of view stays at the map's edge, so it is never hidden.
+   * Of those in view, the open one and the `listedIncidentCount` most dangerous ones get a label.
+   */
+  #renderMarkers(layout) {
     const camera = this.#camera;
-    const [x, y] = [camera.toScreenX(incident.x_m), camera.toScreenY(incident.y_m)];
-    const outside = x < 0 || y < 0 || x > camera.width || y > camera.height;
-    const [left, top] = outside ? this.#reserveEdgePoint(x, y, edgePoints) : [x, y];
-    const { tone, icon } = describeIncidentStatus(incident);
-    const classes = {
-      pulse: incident.needs_attention && rank < MAX_PULSE_COUNT,
-      outside,
-      ...(outside
-        ? { flipped: left > camera.width / 2 }
-        : this.#reserveLabelCorner(incident, x, y, layout)),
-    };
-    return html.a(
-      {
-        "data-key": incident.incident,
-        href: `#/incident/${incident.incident}`,
-        ...getLocateAttributes(incident),
-        class: ["marker", tone, ...Object.keys(classes).filter((name) => classes[name])].join(" "),
-        style: `left: ${left}px; top: ${top}px; z-index: ${state.incidents.length - rank}`,
-      },
-      html.span(renderIcon(icon), incident.incident, outside && " (off view)"),
-    );
+    const { incidents, listedIncidentCount, route } = state;
+    const edgePoints = [];
+    let inViewCount = 0;
+    return incidents.map((incident, rank) => {
+      const [x, y] = [camera.toScreenX(incident.x_m), camera.toScreenY(incident.y_m)];
+      const outside = x < 0 || y < 0 || x > camera.width || y > camera.height;
+      const labelRank = outside ? rank : inViewCount++;
+      if (labelRank >= listedIncidentCount && incident.incident !== route.id)
+        return !outside && this.#renderDot(incident, x, y);
+      this.#dots.delete(incident); // `updateChildren` adds the label to the dot's element.
+      const [left, top] = outside ? this.#reserveEdgePoint(x, y, edgePoints) : [x, y];
+      const { tone, icon } = describeIncidentStatus(incident);
+      const flags = {
+        pulse: incident.needs_attention && rank < MAX_PULSE_COUNT,
+        outside,
+        ...(outside
+          ? { flipped: left > camera.width / 2 }
+          : this.#reserveLabelCorner(incident, x, y, layout)),
+      };
+      const classes = [tone, ...Object.keys(flags).filter((name) => flags[name])];
+      return html.a(
+        getMarkerAttributes(incident, classes, left, top, incidents.length - rank),
+        html.span(renderIcon(icon), incident.incident, outside && " (off view)"),
+      );
+    });
   }
+
+  /** A marker without a label. It is built again only if the incident or its position changes. */
+  #renderDot(incident, x, y) {
+    const { tone } = describeIncidentStatus(incident);
+    const key = [tone, x, y].join();
+    if (this.#dots.get(incident)?.key !== key) {
+      const attributes = getMarkerAttributes(incident, [tone], x, y, 0);
+      this.#dots.set(incident, { key, element: html.a({ ...attributes, title: incident.incident }) });
+    }
+    return this.#dots.get(incident).element;
+  }
+}
+
+function getMarkerAttributes(incident, classes, left, top, zIndex) {
+  return {
+    "data-key": incident.incident,
+    href: `#/incident/${incident.incident}`,
+    ...getLocateAttributes(incident),
+    class: ["marker", ...classes].join(" "),
+    style: `left: ${left}px; top: ${top}px; z-index: ${zIndex}`,
+  };
 }

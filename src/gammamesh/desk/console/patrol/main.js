@@ -7,7 +7,9 @@ import { moveToward } from "./geometry.js";
 import { renderSituation } from "./situation.js";
 
 const { button, div, h1, h2, p, span } = html;
-const POLL_INTERVAL_MS = 1000;
+const RENDER_INTERVAL_MS = 1000;
+const MIN_POLL_INTERVAL_MS = 100;
+const RETRY_INTERVAL_MS = 1000;
 /** An incident can reopen, and its link with it. */
 const REFUSED_POLL_INTERVAL_MS = 10_000;
 const SILENCE_TIMEOUT_S = 5;
@@ -69,9 +71,10 @@ function renderRecord({ created_at, kind, text, attachment }) {
   );
 }
 
-async function loadView() {
+/** With `query`, the desk answers on the incident's next update, or after 1 s. */
+async function loadView(query = "") {
   try {
-    const view = await requestPatrol("");
+    const view = await requestPatrol(query);
     addPeerUrls(view.peer_urls);
     if (!view.is_current) preferCurrentDesk();
     Object.assign(state, { view, updateTime: Date.now(), failure: null });
@@ -188,10 +191,11 @@ noteField.value = sessionStorage.getItem(DRAFT_KEY) ?? "";
 attachListeners();
 keepScreenOn();
 const watchId = watchPosition();
-setInterval(render, POLL_INTERVAL_MS);
+const sleep = (delayMs) => new Promise((resolve) => setTimeout(resolve, delayMs));
+setInterval(render, RENDER_INTERVAL_MS);
 for (;;) {
-  await loadView();
+  const query = state.view && !state.failure ? `?updated_at=${state.view.updated_at}` : "";
+  await Promise.all([loadView(query), sleep(MIN_POLL_INTERVAL_MS)]);
   const isRefused = REFUSAL_STATUSES.includes(state.failure?.status);
-  const delayMs = isRefused ? REFUSED_POLL_INTERVAL_MS : POLL_INTERVAL_MS;
-  await new Promise((resolve) => setTimeout(resolve, delayMs));
+  if (state.failure) await sleep(isRefused ? REFUSED_POLL_INTERVAL_MS : RETRY_INTERVAL_MS);
 }

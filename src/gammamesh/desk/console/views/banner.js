@@ -117,7 +117,7 @@ export function renderBanner({ icon, title, detail, controls }) {
   ];
 }
 
-/** Return one group of summaries for each kind of danger that the headline would otherwise hide. */
+/** Return `[first summary, count]` for each kind of danger that the headline would otherwise hide. */
 function listStrips() {
   const conditions = [...listConditions()];
   if (state.isConnected) conditions.shift();
@@ -129,10 +129,11 @@ function listStrips() {
     conditions.filter(isThreat),
     conditions.filter(({ kind }) => kind === "unwatched"),
   ];
-  if (!state.isConnected) return groups.map((group) => group.map(summarizeLastKnown));
+  const summarizeGroup = (group, summarize) => [group[0] && summarize(group[0]), group.length];
+  if (!state.isConnected) return groups.map((group) => summarizeGroup(group, summarizeLastKnown));
   groups.push(conditions.filter(({ kind }) => kind === "desk_fault"));
-  const summaries = groups.map((group) => group.map((condition) => summarizeCondition(condition)));
-  return [...summaries, listConflicts().map(summarizeConflict)];
+  const summaries = groups.map((group) => summarizeGroup(group, summarizeCondition));
+  return [...summaries, summarizeGroup(listConflicts(), summarizeConflict)];
 }
 
 function summarizeLastKnown(condition) {
@@ -145,7 +146,7 @@ function summarizeConflict(conflict) {
   return { ...APPEARANCES.desk_fault, title, detail, controls: renderDismissButton(conflict) };
 }
 
-function renderStrip([summary, ...rest], index) {
+function renderStrip([summary, count], index) {
   if (!summary) return null;
   const { status, icon, title, detail, controls } = summary;
   return div(
@@ -154,7 +155,7 @@ function renderStrip([summary, ...rest], index) {
     p(
       strong(title),
       span({ class: "detail" }, ` ${detail}`),
-      rest.length > 0 && ` (and ${formatInteger(rest.length)} more)`,
+      count > 1 && ` (and ${formatInteger(count - 1)} more)`,
     ),
     controls,
   );

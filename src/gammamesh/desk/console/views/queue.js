@@ -3,7 +3,7 @@
 import { listConditions } from "../attention.js";
 import { html } from "../dom.js";
 import { formatCount, formatDuration, formatEvidenceAge, formatInteger } from "../format.js";
-import { state } from "../state.js";
+import { INCIDENT_PAGE_SIZE, state } from "../state.js";
 import { listUnverified, renderUnverified } from "./background.js";
 import { renderIncidentCard } from "./incident-card.js";
 import { listInspections, renderInspection } from "./inspections.js";
@@ -16,7 +16,7 @@ import {
 } from "./parts.js";
 import { listConflicts, renderConflict } from "./records.js";
 
-const { a, article, div, h3, header, p, span } = html;
+const { a, article, button, div, h3, header, p, span } = html;
 const MAX_CHIP_COUNT = 12;
 const MAX_INSPECTION_COUNT = 20;
 
@@ -30,7 +30,8 @@ export function renderQueue() {
   return [
     renderSection(
       "Incidents",
-      state.incidents.map(renderIncidentCard),
+      state.incidents.slice(0, state.listedIncidentCount).map(renderIncidentCard),
+      renderPageControls(),
       renderIncompleteNotice() ||
         (state.incidents.length === 0 && p({ class: "empty" }, emptyText)),
     ),
@@ -43,6 +44,28 @@ export function renderQueue() {
     inspections.length > MAX_INSPECTION_COUNT &&
       a({ href: "#/health" }, `All ${inspections.length} items`),
     state.isConnected && renderSection("Network", renderNetworkSummary()),
+  ];
+}
+
+function renderPageControls() {
+  const { incidents, listedIncidentCount } = state;
+  if (incidents.length <= INCIDENT_PAGE_SIZE) return null;
+  const unlisted = incidents.slice(listedIncidentCount);
+  const waitingCount = unlisted.filter((incident) => incident.needs_attention).length;
+  const renderButton = (label, count) =>
+    button({ "data-action": "listIncidents", "data-count": count, "data-key": label }, label);
+  return [
+    unlisted.length > 0 &&
+      p(
+        { class: `notice ${waitingCount > 0 ? "warning" : "quiet"}` },
+        `Not listed: ${formatCount(unlisted.length, "incident")}`,
+        waitingCount > 0 ? `, ${formatInteger(waitingCount)} of them not acknowledged.` : ".",
+      ),
+    div(
+      { class: "buttons" },
+      unlisted.length > 0 && renderButton("Show more", listedIncidentCount + INCIDENT_PAGE_SIZE),
+      listedIncidentCount > INCIDENT_PAGE_SIZE && renderButton("Show fewer", INCIDENT_PAGE_SIZE),
+    ),
   ];
 }
 

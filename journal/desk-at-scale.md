@@ -1,0 +1,36 @@
+# The desk and its screens at a working port
+
+**Problem.** The target is a p99 of 250 ms from a decision's arrival to 20 consoles and 200 phones. At 50,000 detectors, 20 consoles alone had 485 and 534 ms in two runs. A port with no
+registered sources has about 750 open incidents after ten minutes, and 17 decisions a second. Three separate costs grew with that.
+
+## The overview
+
+Every answer held every incident, about 1.5 MB, and each console fetched it up to ten times a second. The desk was 75% busy: 41% of that built and encoded the overview, and 12% sent it.
+
+| Option | Verdict |
+|---|---|
+| Send only the first incidents | Not built. The map, the counters and the sound need all of them. |
+| Compress the shared document | Not built. It saves the sending, but neither the encoding nor the browser's parsing. |
+| Keep each console's last answer at the desk | Not built. It needs sessions and their expiry. |
+| **Give each field and incident the version of its last change** | Chosen. The desk keeps no state for a console, and any version since its start works. A version of another process yields everything. |
+
+Each answer still lists every open incident, in order, by its id if it is unchanged. So no removal can be missed. `/api/overview` is unchanged for other clients.
+
+## The phones
+
+A phone asked once a second, so its p99 could not be under 1 s. It now passes the `updated_at` that it has, and the desk holds the request until that changes, for at most 1 s. The number of requests is the same.
+
+## The browser
+
+Nobody had measured it, and it was the largest part. With 499 incidents, Chromium without a GPU took this much CPU on its main thread for each update. The core was shared, and each figure is one run of 12 s.
+
+| Change, each on top of the last | ms |
+|---|---|
+| The overview's changes alone | 265 |
+| The queue lists 30 cards at a time and the map labels 30; the banner summarizes one condition of a group, and finds incidents in a map | 114 |
+| The detectors' dots are an image that only the camera repaints; a circle that its marker covers is not drawn | 74 |
+| A marker without a label is built again only when it changes | 61 |
+
+The 499 labels also covered the whole map. Every incident in view keeps a marker that can be clicked, and the queue says how many unlisted ones are not acknowledged.
+Rendering only the cards in view would have kept one long list, but the guard against clicks on moved buttons measures every card. My first cache of markers kept a label after "Show fewer",
+because the page's element was the cached one.
