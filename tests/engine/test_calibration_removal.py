@@ -6,10 +6,12 @@ import numpy as np
 import pytest
 
 from gammamesh.engine import RegionMonitor
+from gammamesh.evaluation.composed.campaigns import run_seed
 from gammamesh.model.config import Config
 from gammamesh.model.decision import Verdict
 from gammamesh.planning.topology.regions import plan_regions
 from gammamesh.replay.network import OfflineNetwork, calibrate_regions
+from gammamesh.simulator.composed.sites import SiteLayout
 from tests.engine.builders.calibration_removal import (
     CALIBRATION_S,
     ONSET_S,
@@ -28,6 +30,9 @@ from tests.engine.synthetic import (
 from tests.planning.sites import build_lattice, build_site
 
 POINT = 120.0, 120.0
+SAME_STRENGTH = pytest.mark.xfail(
+    raises=AssertionError, reason="journal/bug-source-soon-after-removal.md"
+)
 OPEN_BUG = pytest.mark.xfail(
     raises=AssertionError, reason="journal/bug-removed-calibration-source.md"
 )
@@ -183,6 +188,21 @@ def test_a_weaker_source_after_a_doubtful_removal_is_a_located_suspicion(onset_s
     site.add_source((195, 195), 10, 0, 1400)
     site.add_source((195, 195), 4, onset_s)
     assert_located_suspicion(site.replay()[1], (195, 195), onset_s + 90)
+
+
+def test_a_weaker_source_that_replaces_a_removed_one_is_not_cleared():
+    for seed in range(5_502_000, 5_502_010):
+        site = SyntheticSite(1400, seed)
+        point = site.generator.uniform(70, 320, 2)
+        site.add_source(point, 20, 0, 1400)
+        site.add_source(point, 4, 1414)
+        assert_located_suspicion(site.replay()[1], point, 1600)
+
+
+@pytest.mark.parametrize("seed", [5_020_157, pytest.param(5_020_327, marks=SAME_STRENGTH)])
+def test_a_source_within_seconds_of_a_faint_removal_is_not_cleared(seed):
+    findings = run_seed("interacting", "composed", SiteLayout("grid"), seed)[0].findings
+    assert findings.tallies["false clear: interacting"][0] == 0
 
 
 def test_a_stronger_source_after_a_doubtful_removal_alarms():

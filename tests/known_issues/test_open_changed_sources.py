@@ -1,10 +1,8 @@
-"""Open issues with a listed source that weakens, or is moved, within one second."""
+"""Open issues with a listed source that is moved within one second."""
 
 import numpy as np
 import pytest
 
-from gammamesh.evaluation.composed.campaigns import run_seed
-from gammamesh.simulator.composed.sites import SiteLayout
 from tests.engine.builders.companions import compute_excess
 from tests.engine.synthetic import START_S, SyntheticSite, build_layout, get_standing_decision
 
@@ -20,29 +18,6 @@ def replay_change(site):
     if len(get_standing_decision(decisions, CHANGE_S - 1).sources) != 1:
         pytest.fail("precondition not satisfied: one source is listed before the change")
     return monitor, decisions
-
-
-@OPEN_BUG
-def test_a_source_that_weakens_beside_one_detector_stays_listed():
-    """It falls to 5.2 cps, and is listed for less than the next 15 minutes."""
-    findings = run_seed("interacting", "composed", SiteLayout("grid"), 5_020_205)[0].findings
-    metrics = [violation.metric for violation in findings.violations]
-    if "exception" in metrics:
-        pytest.fail(f"the engine raised: {findings.violations}")
-    assert "missed: interacting" not in metrics
-
-
-@OPEN_BUG
-def test_a_healthy_detector_beside_a_weakened_source_is_not_named_faulty():
-    """The source falls from 80 to 4.5 cps, within 15 m of the central detector."""
-    seed = 5_590_100
-    site = SyntheticSite(500, seed, build_layout(7, seed=seed))
-    point = site.points[24] + site.generator.uniform(-10, 10, 2)
-    unit_excess = compute_excess(site, point, 1, SCATTER_SD)
-    site.rates[ARRIVAL_S:CHANGE_S] += 80 * unit_excess
-    site.rates[CHANGE_S:] += 4.5 * unit_excess
-    monitor, _ = replay_change(site)
-    assert monitor.get_health().detector_faults == ()
 
 
 @OPEN_BUG

@@ -6,6 +6,9 @@ source's shape, and the levels fit their neighbors' better after it than before 
 
 A stack on brighter ground has both too. So unless the shape alone excludes a stack, `Yards` keeps
 the earlier rates, and a rise up to them raises no alarm.
+
+The counts show only the net drop, so they never exclude that a weaker source has replaced it.
+The position is therefore an unverified item, like a peak in the calibration.
 """
 
 import math
@@ -43,12 +46,14 @@ from gammamesh.engine.detection.long_term_reviewer import (
 from gammamesh.engine.detection.obstruction_removal import MIN_DEFICIT_SD_COUNT
 from gammamesh.engine.detection.quarantine import Quarantines
 from gammamesh.engine.detection.yards import Yards
+from gammamesh.engine.incidents.association import BORDER_REACH
 from gammamesh.engine.incidents.events import Incidents
 from gammamesh.engine.parameters import PARAMETERS
 from gammamesh.engine.tables import Tables
 from gammamesh.engine.tracking.track import TrackState
 from gammamesh.engine.tracking.tracker import Tracker
-from gammamesh.engine.verdict.unverified import NO_CHANGE
+from gammamesh.engine.verdict.unverified import NO_CHANGE, build_item
+from gammamesh.model.decision import Cause
 from gammamesh.model.status import DetectorFault
 
 MAX_TEST_COUNT = 2
@@ -155,6 +160,7 @@ class RemovalReviewer:
             return True
         self._lower_backgrounds(removal, drops, changes, span, fit.end_s)
         self._withdraw_rivals(removal, drops, changes, span)
+        self._add_item(removal.point, span[0])
         self._history.update_bins()
         return True
 
@@ -193,8 +199,7 @@ class RemovalReviewer:
         contrast = rises.build_contrast(self._tables.field, rises.steps)
         peak = classify_peak(geometry, rises, contrast, slot, 0.0)
         rival_nats = max(peak.shape_nats, peak.fault_nats)
-        listed = [(item.x_m, item.y_m) for item in self._state.site_memory.calibration_peaks]
-        if self._is_near_any(peak.point, listed):
+        if self._is_listed(peak.point):
             # The first levels have shown a source here, so siting explains them only if it is gone.
             levels_cps = rises.backgrounds_cps * (drops.reading_counts > 0)
             standing = find_calibration_peaks(geometry, levels_cps, self._tables.cells.target_cps)
@@ -215,6 +220,10 @@ class RemovalReviewer:
         is_doubtful = peak.source_nats < rival_nats + PARAMETERS.change_nats
         excess_cps = np.minimum(excess_cps, max_cps).clip(0)
         return Removal(peak.point, excess_cps, is_doubtful)
+
+    def _is_listed(self, point: Point) -> bool:
+        items = self._state.site_memory.calibration_peaks
+        return self._is_near_any(point, [(item.x_m, item.y_m) for item in items])
 
     def _is_near_any(self, point: Point, others: list[Point]) -> bool:
         return any(math.dist(point, other) < self._geometry.spacing_m for other in others)
@@ -248,6 +257,14 @@ class RemovalReviewer:
         return float(shares @ (template - steps)), template
 
     # The state
+
+    def _add_item(self, point: Point, since_s: int) -> None:
+        """List a removal at `point` as unverified, unless it is listed or a neighbor's."""
+        spacing_m = self._geometry.spacing_m
+        is_own = self._geometry.get_distance_outside_m(point) < BORDER_REACH * spacing_m
+        if is_own and not self._is_listed(point):
+            item = build_item(point, spacing_m, since_s, Cause.POSSIBLE_SOURCE)
+            self._state.site_memory.calibration_peaks.append(item)
 
     def _list_low_slots(self) -> list[int]:
         return [

@@ -19,6 +19,7 @@ from gammamesh.engine.detection.vehicles import compute_shadow_sd
 from gammamesh.engine.geometry import Geometry
 from gammamesh.engine.parameters import PARAMETERS
 from gammamesh.engine.state.structures import EngineState
+from gammamesh.engine.tracking.tracker import SIMULTANEOUS_S
 from gammamesh.model.status import DetectorFault
 
 ENDING_SIGMAS = 3.5
@@ -79,6 +80,7 @@ class RivalChanges:
             and not is_drying(fit, candidate.bin_index)
         )
         is_fault = rival is Hypothesis.FAULT and candidate.slot in candidate.fault_slots
+        is_fault = is_fault and (is_overdue or not self._may_be_remnant(candidate))
         # A passing source also ends at one detector, but it has a source's pattern until then.
         burst_margin = candidate.nats[Hypothesis.SOURCE] - candidate.get_burst_pattern_nats()
         is_bursting = (
@@ -161,6 +163,22 @@ class RivalChanges:
             candidate.onset,
         )
         return True
+
+    def _may_be_remnant(self, candidate: Candidate) -> bool:
+        """Return whether `candidate` began as a source that added more to its detector ended.
+
+        A counter does not fail in those very seconds, and a source may only have weakened.
+        """
+        (first_s, last_s), slot = candidate.onset, candidate.slot
+        return any(
+            change.kind is ChangeKind.SOURCE
+            and change.end is not None
+            and change.end != change.start
+            and change.excess[slot] > candidate.template[slot]
+            and first_s - SIMULTANEOUS_S <= change.end[1]
+            and change.end[0] <= last_s + SIMULTANEOUS_S
+            for change in self._state.changes.values()
+        )
 
     def _may_grow_in_shadow(self, candidate: Candidate, fit: Fit) -> bool:
         """Return whether `candidate` rises in a shadow too slowly for the obstruction's departure.

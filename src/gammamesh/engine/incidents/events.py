@@ -1,5 +1,6 @@
 """Turns tracks, neighbors' reports, acceptances and logged decisions into incident events."""
 
+import math
 from weakref import WeakKeyDictionary
 
 from gammamesh.engine.arrays import NEVER_S
@@ -30,6 +31,7 @@ from gammamesh.engine.incidents.neighbors import Neighbors
 from gammamesh.engine.incidents.trails import TRAIL_S, Segment, extend_trail
 from gammamesh.engine.parameters import PARAMETERS
 from gammamesh.engine.state.structures import EngineState
+from gammamesh.engine.tracking.continuation import list_successors
 from gammamesh.engine.tracking.track import Track, TrackState
 from gammamesh.engine.tracking.tracker import Tracker, is_late
 from gammamesh.model.decision import Decision, Source
@@ -38,7 +40,8 @@ from gammamesh.model.site import RegionLayout
 CONFIRMATION_DELAY_S = 20
 """[spec] A track with incomplete readings waits this long for them: twice a failover."""
 REACQUISITION_S = 20
-"""[tuned] A moving source stays listed this long after its track, for any region to find it."""
+"""[tuned] A moving source stays listed this long after its track, for any region to find it.
+A track that may have done so has MERGE_TIMEOUT_S to continue its id."""
 PAST_LISTING_S = 2 * GRACE_S
 """[spec] A source that had left stays listed this long, so that its neighbors hear of it."""
 REVISION_S = 45
@@ -313,7 +316,10 @@ class Incidents:
             ended_s = track.ended_s if track and track.ended_s else incident.since_s
             record, end_s = incident.record, 0
             if record and record.is_moving:
-                end_s = ended_s + REACQUISITION_S
+                speed_m_s = math.hypot(*record.velocity_m_s)
+                found = track and list_successors(self._geometry, self._state, track, speed_m_s)
+                merged_s = [other.started_s + MERGE_TIMEOUT_S for other in found or ()]
+                end_s = min([ended_s + REACQUISITION_S, *merged_s])
             elif record and track and record.last_s < track.found_s - LATE_S:
                 if self.is_revisable(track) and self._tracker.is_awaiting_readings(track):
                     self._apply(incident, Event.RECOVERED)

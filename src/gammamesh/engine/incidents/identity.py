@@ -511,7 +511,7 @@ class IncidentRegistry:
             is_near = self._has_same_path(track.path, survivor.path)
         if is_near and track.state is survivor.state:
             return not (self._is_accepted(track) or self._is_accepted(survivor))
-        if self._is_overload(track, survivor):
+        if self._is_overload(track, survivor) or self._is_early_misfit(track, survivor):
             return True
         is_new = self._state.time_s <= min(survivor.found_s + GRACE_S, track.found_s + SETTLING_S)
         is_new |= survivor.path is None and self._state.time_s <= track.found_s + GRACE_S
@@ -525,6 +525,22 @@ class IncidentRegistry:
         return not track.is_companion and self._tracker.is_fringe(
             survivor, self.compute_known_signal(track), start
         )
+
+    def _is_early_misfit(self, track: Track, mover: Track) -> bool:
+        """Return whether `track` was found beside `mover`, while that was wrongly taken to stand.
+
+        The path would fit around it, and so keep it. If it is a source of its own, the counts less
+        that path show it again.
+        """
+        path, is_new = mover.path, self._state.time_s <= mover.followed_s + GRACE_S
+        if not (path and is_new) or track.state is not TrackState.STANDING or track.is_external:
+            return False
+        if not path.first_s <= track.found_s <= mover.followed_s or self._is_accepted(track):
+            return False
+        points_m = path.locate(np.arange(path.first_s, mover.followed_s + 1))
+        distance_m = np.hypot(*(points_m - track.estimate.point).T).min()
+        is_near = distance_m < PARAMETERS.separation_spacings * self._geometry.spacing_m
+        return bool(is_near) and track.estimate.strength_cps < path.strength_cps
 
     def _has_same_path(self, path: Path, other: Path) -> bool:
         """Return whether two moving sources were never seen apart, in the seconds of both."""

@@ -4,7 +4,7 @@ import math
 
 import numpy as np
 
-from gammamesh.engine.arrays import Floats, Indexes
+from gammamesh.engine.arrays import NEVER_S, Floats, Indexes
 from gammamesh.engine.background.changes import ChangeKind
 from gammamesh.engine.detection.thresholds import Thresholds
 from gammamesh.engine.detection.yards import Yards
@@ -140,12 +140,7 @@ class Confirmation:
 
         Otherwise the classifier decides, because it knows more shapes of rain and obstructions.
         """
-        is_coincident = any(
-            abs(start_s - source.changed_s) <= NEAR_S
-            for other in fit.scene
-            if (other.key or other.is_active_source) and other is not source
-            for start_s, _ in other.changes
-        )
+        is_coincident = has_coincident_change(fit, source, NEAR_S)
         return is_coincident or len(source.changes) > 1 or self.is_overlapped(fit, source)
 
     def is_foreign(self, fit: SceneFit, source: Component) -> bool:
@@ -161,13 +156,16 @@ class Confirmation:
             for other in fit.scene
         )
 
-    def is_overlapped(self, fit: SceneFit, source: Component) -> bool:
-        """Return whether other sources add, or have added, MASKING_SHARE of its highest rates."""
+    def is_overlapped(self, fit: SceneFit, source: Component, last_s: int = NEVER_S) -> bool:
+        """Return whether other sources add, or have added, MASKING_SHARE of its highest rates.
+
+        Those that arrived after `last_s` do not count.
+        """
         rates_cps, slots = _compute_peak(fit, source)
         others_cps = sum(
             math.exp(other.log_levels.max()) * posterior.linearization.rates_cps[slots].sum()
             for other, posterior in zip(fit.scene, fit.posteriors, strict=True)
-            if other.kind is Kind.SOURCE and other is not source
+            if other.kind is Kind.SOURCE and other is not source and other.changes[0][0] <= last_s
             if other.has_arrived or self._is_certain_removal(other, source, rates_cps)
         )
         return bool(others_cps > MASKING_SHARE * rates_cps[slots].sum())
@@ -206,6 +204,16 @@ class Confirmation:
         points += [(report.x_m, report.y_m) for report in reports if report.is_moving]
         reach_m = PASSAGE_SPACINGS * self._geometry.spacing_m
         return any(math.dist(point, source.point) < reach_m for point in points)
+
+
+def has_coincident_change(fit: SceneFit, source: Component, max_offset_s: int) -> bool:
+    """Return whether another source has changed within `max_offset_s` of `source`."""
+    return any(
+        abs(start_s - source.changed_s) <= max_offset_s
+        for other in fit.scene
+        if (other.key or other.is_active_source) and other is not source
+        for start_s, _ in other.changes
+    )
 
 
 def _compute_skew_nats(fit: SceneFit, source: Component) -> float:

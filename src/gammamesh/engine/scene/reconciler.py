@@ -30,7 +30,11 @@ from gammamesh.engine.parameters import PARAMETERS
 from gammamesh.engine.scene import overloads
 from gammamesh.engine.scene.binning import build_window
 from gammamesh.engine.scene.components import Component, build_source
-from gammamesh.engine.scene.confirmation import MASKING_SHARE, Confirmation
+from gammamesh.engine.scene.confirmation import (
+    MASKING_SHARE,
+    Confirmation,
+    has_coincident_change,
+)
 from gammamesh.engine.scene.estimates import (
     NORMAL_NATS,
     estimate_source,
@@ -95,6 +99,9 @@ MAX_RADIUS_SPACINGS = 1.0
 
 VAGUE_RADIUS_SPACINGS = 0.75
 """[tuned] The scene also estimates a faint, lone source if the locator's circle is wider."""
+
+CLASSIFICATION_S = 120
+"""[physics] The classifier has found about 99% of the unmasked target sources by this age."""
 
 MIN_SLOT_COUNT = 4
 """[physics] Fewer detectors do not determine a source's position and strength."""
@@ -392,12 +399,34 @@ class Reconciler:
             return False
         if host := self._find_host(result, source, lost):
             return get_key(host) not in kept and self._report_rise(host, joint, start, fit)
-        is_hidden = self._confirmation.is_masked(result, source)
+        is_hidden = self._is_hidden(result, source, joint, fit)
         if not (is_cause or (is_hidden and not self._confirmation.is_foreign(result, source))):
             return False
         track = self._add_track(result, source, fit)
         kept[get_key(track)] = track
         return True
+
+    def _is_hidden(
+        self, result: SceneFit, source: Component, joint: JointEstimate, fit: Fit
+    ) -> bool:
+        """Return whether other sources have kept the classifier from finding `source`.
+
+        On a busy site, some source soon arrives beside any rise that the classifier has refused,
+        and a distant one has changed at about its onset. That one hides no counts, so they must
+        show `source`, unless the classifier has taken both for one disturbance.
+        """
+        last_s = source.changed_s + CLASSIFICATION_S
+        if len(source.changes) > 1 or self._confirmation.is_overlapped(result, source, last_s):
+            return True
+        max_offset_s = NEAR_S if fit.end_s <= last_s else 2 * SIMULTANEOUS_S
+        if not has_coincident_change(result, source, max_offset_s):
+            return False
+        is_absorbed = any(
+            change.kind is ChangeKind.DISTURBANCE
+            and change.start[0] <= source.changed_s <= change.start[1]
+            for change in self._state.changes.values()
+        )
+        return is_absorbed or self._tracker.is_shown(joint.signal, source.changed_s, fit)
 
     def _find_host(self, result: SceneFit, source: Component, lost: list[Track]) -> Track | None:
         """Return the standing track that is too close to `source` for two incidents."""

@@ -33,7 +33,8 @@ class LongTermExcess(Struct, array_like=True):
 class SiteMemory(Struct, kw_only=True, omit_defaults=True):
     """`observed_since_s` is the first second of live counts.
 
-    `calibration_peaks` were found among the first levels of `learned_count` detectors.
+    `calibration_peaks` were found among the first levels of `learned_count` detectors, or as they
+    left those levels.
     `excess_items` locate what the newest dry counts show above an earlier baseline, and
     `long_term_excesses` what they show above the long-term rates.
     """

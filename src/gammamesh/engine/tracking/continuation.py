@@ -15,6 +15,7 @@ import numpy as np
 from gammamesh.engine.arrays import Floats, Point
 from gammamesh.engine.background.readings import join_pages
 from gammamesh.engine.background.smoother import REFERENCE
+from gammamesh.engine.detection.classifier import PEAK_REACH
 from gammamesh.engine.detection.hypotheses import IMPOSSIBLE
 from gammamesh.engine.detection.motion import MANEUVERS_PER_S
 from gammamesh.engine.geometry import Geometry
@@ -27,7 +28,8 @@ from gammamesh.engine.incidents.association import (
 from gammamesh.engine.incidents.lifecycle import Incident, State
 from gammamesh.engine.parameters import PARAMETERS
 from gammamesh.engine.state.structures import EngineState
-from gammamesh.engine.tracking.track import Track, TrackState
+from gammamesh.engine.tracking.track import SUPPORT_S, Track, TrackState
+from gammamesh.engine.tracking.tracker import MAX_STRENGTH_RATIO
 
 MOVING_NATS, STANDING_NATS, LISTED_NATS = 0.5, 1.3, 3.0
 """[tuned] The odds that a moving and a standing track need, and what a listed one needs more.
@@ -118,6 +120,28 @@ def compute_continuation_nats(
     density *= LOG_STRENGTH_RANGE / (LOG_STRENGTH_SD * math.sqrt(math.tau))
     density *= _compute_unseen_share(geometry, state, last, first)
     return math.log(density) - error**2 / 2 if density > 0 else IMPOSSIBLE
+
+
+def list_successors(
+    geometry: Geometry, state: EngineState, track: Track, speed_m_s: float
+) -> list[Track]:
+    """Return the live tracks that may have found the source of `track` since its last estimate.
+
+    They appeared or began to move after it, within reach at `speed_m_s` or at their own speed.
+    """
+    estimate, successors = track.estimate, []
+    for other in state.tracks:
+        elapsed_s = max(other.last_s, other.found_s) - track.last_s
+        if other is track or other.state is TrackState.ENDED or elapsed_s <= 0:
+            continue
+        travel_m = max(speed_m_s, math.hypot(*other.velocity_m_s)) * elapsed_s
+        distance_m = math.dist(other.estimate.point, estimate.point)
+        is_near = distance_m < PEAK_REACH * geometry.spacing_m + travel_m
+        is_new = other.started_s >= track.last_s - SUPPORT_S
+        log_ratio = abs(math.log(other.estimate.strength_cps / estimate.strength_cps))
+        if is_new and is_near and log_ratio < math.log(MAX_STRENGTH_RATIO):
+            successors.append(other)
+    return successors
 
 
 def get_required_nats(track: Track, *, is_listed: bool) -> float:

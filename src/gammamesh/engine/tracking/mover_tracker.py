@@ -27,10 +27,11 @@ from gammamesh.engine.scene.path import Path
 from gammamesh.engine.scene.path_departure import REST_SPACINGS
 from gammamesh.engine.scene.priors import Kind, Priors
 from gammamesh.engine.tracking.absence import CHANGE_ODDS
+from gammamesh.engine.tracking.continuation import list_successors
 from gammamesh.engine.tracking.course import Course
 from gammamesh.engine.tracking.source_meter import SourceMeter, compute_absence_nats
 from gammamesh.engine.tracking.step_evidence import MAX_PATH_S
-from gammamesh.engine.tracking.track import Track, TrackState
+from gammamesh.engine.tracking.track import SUPPORT_S, Track, TrackState
 from gammamesh.engine.tracking.track_changes import assume_estimate
 from gammamesh.engine.tracking.track_paths import TrackPaths
 from gammamesh.engine.tracking.tracker import (
@@ -170,6 +171,7 @@ class MoverTracker:
         """Fit the path of `track` up to `course`. Return `fit` with that path subtracted."""
         self._paths.start_path(track, course, fit, path)
         assert track.path is not None
+        track.followed_s = self._state.time_s
         self._withdraw_faults(track.path)
         if track.path.first_s < course.time_s:
             self._paths.extend_path(track, fit, course.time_s)
@@ -228,8 +230,17 @@ class MoverTracker:
         for track in present:
             if supports[track] >= CHANGE_ODDS:
                 self._advance(track, previous[track].time_s, supports[track], fit)
-            elif shares[track] >= 1:
+            elif shares[track] >= 1 or self._is_superseded(track, previous[track], end_s):
                 self._end(track, previous[track], fit, end_s)
+
+    def _is_superseded(self, track: Track, course: Course, end_s: int) -> bool:
+        """Return whether `course` has lost its source, and a newer track may have found it.
+
+        A path that misses a turn predicts no counts, so only the timeout would end it.
+        """
+        is_lost = end_s > course.time_s + SUPPORT_S
+        speed_m_s = course.get_speed_m_s()
+        return is_lost and bool(list_successors(self._geometry, self._state, track, speed_m_s))
 
     def _search_course(
         self, track: Track, course: Course, fit: Fit, end_s: int
@@ -350,7 +361,8 @@ class MoverTracker:
             is_stale = (
                 is_among and is_due and not self._tracker.is_consistent(track.estimate, expected)
             )
-            if not is_stale and (track.citation or track.is_external):
+            is_shown = compute_absence_nats(window, predict_excess(self._geometry, expected)) < 0
+            if not (is_stale and is_shown) and (track.citation or track.is_external):
                 return
             estimate = expected
         blur_m = course.get_speed_m_s() * ((end_s - first_s) / 2 + STEP_S)

@@ -29,8 +29,9 @@ class Track(Struct, eq=False, kw_only=True):
     At `risen_s`, unless that is 0, its counts rose again by enough for the alarm of a new source.
     At `refuted_s`, unless that is 0, the scene found that faulty counters explain it better.
     The counts exclude that it left before `present_s`.
-    `course` is set while it moves, and `path` from its next review on. `earlier_change_ids` are its
-    past positions and passages, and `passage_ids` those that `path` still revises, by page.
+    `course` is set while it moves, and `path` from its next review on, at `followed_s`.
+    `earlier_change_ids` are its past positions and passages, and `passage_ids` those that `path`
+    still revises, by page.
     `steps_cps` [slots] is the excess beside its path that no accepted change explains yet.
     `reported_course` is a neighbor's, while the source moves outside this region.
     `is_doubtful`: it may be the fringe of a larger source whose own readings are late.
@@ -61,6 +62,7 @@ class Track(Struct, eq=False, kw_only=True):
     risen_s: int = 0
     refuted_s: int = 0
     compared_s: int = 0
+    followed_s: int = 0
     path: Path | None = None
     steps_cps: Floats | None = None
     reported_course: Course | None = None
@@ -71,6 +73,11 @@ class Track(Struct, eq=False, kw_only=True):
         """Whether the newest counts are net of it, on a path that they support."""
         path, course = self.path, self.course
         return bool(path and course and path.end_s <= course.time_s + SUPPORT_S)
+
+    @property
+    def started_s(self) -> int:
+        """When it was found, or last found to move."""
+        return max(self.found_s, self.followed_s)
 
     def get_possible_stay(self, changes: dict[int, Change]) -> Span:
         """Return the earliest second in which it may have arrived, and the latest it may have left.

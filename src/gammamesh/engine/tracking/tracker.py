@@ -217,6 +217,12 @@ class Tracker:
         bound_cps = own.strength_cps * math.exp(2 * own.log_sd)
         return joint is not None and joint.estimate.strength_cps > bound_cps
 
+    def is_shown(self, signal: Floats, first_s: int, fit: Fit) -> bool:
+        """Return whether the unexplained counts since `first_s` show the excess `signal`."""
+        start_s = min(max(first_s, fit.end_s - WINDOW_S), fit.end_s - 1)
+        window = self._meter.measure_total([], fit, start_s, fit.end_s, min(first_s, start_s))
+        return compute_absence_nats(window, signal) < -PARAMETERS.exclusion_nats
+
     def find_start(self, estimate: Estimate, fit: Fit, default: Span) -> Span:
         """Return when the counts show `estimate` to have arrived, or `default` if they do not."""
         excess = predict_excess(self._geometry, estimate)
