@@ -164,3 +164,16 @@ def test_kernels_of_different_processes_share_no_symbol(run_package, tmp_path):
     calls = [f"compute_value[{n}](__import__('numpy').array([9.0, 7.0])).tolist()" for n in (0, 1)]
     assert [run_package(call) for call in calls] == ["[7.0, 9.0]", "[1, 0]"]
     assert run_package(", ".join(calls)) == "[7.0, 9.0] [1, 0]"
+
+
+def test_new_caller_links_a_cached_callee(run_package, tmp_path):
+    callee = "__import__('package.callee').callee.choose_value"
+    assert run_package(f"{callee}(3, 4)") == "3"
+    expression = f"{callee}(3, 4), compute_value(3, 4), {callee}.stats.cache_hits.total()"
+    assert run_package(expression) == "3 60 1"
+    assert run_package("compute_value(3, 4), compute_value.stats.cache_hits.total()") == "60 1"
+
+
+def test_loading_a_kernel_imports_no_compiler_module(run_package):
+    expression = "compute_value(3, 4), 'numba.np.linalg' in __import__('sys').modules"
+    assert [run_package(expression) for _ in range(2)] == ["60 True", "60 False"]

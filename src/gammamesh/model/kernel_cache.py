@@ -1,6 +1,7 @@
 """Numba's disk cache, such that no state of the disk prevents a start or runs old code."""
 
 import contextlib
+import functools
 import hashlib
 import itertools
 import pickle
@@ -8,7 +9,9 @@ import zlib
 from collections.abc import Callable, Mapping
 from typing import Any
 
+from llvmlite.binding import parse_assembly, parse_bitcode
 from numba.core import bytecode, caching, config, serialize
+from numba.core.runtime.nrt import rtsys
 
 from gammamesh.model.source_digest import compute_source_digest
 
@@ -39,13 +42,40 @@ class _CheckedFiles(caching.IndexDataCacheFile):
         super().save(key, (zlib.crc32(payload), payload))
 
 
+class _CompactResults(caching.CompileResultCacheImpl):
+    """Loads machine code only. Numba would also parse each kernel's LLVM module, and keep it.
+
+    Only the compilation of a caller needs that module. See journal/node-memory.md.
+    """
+
+    def reduce(self, result: Any) -> Any:
+        (name, kind, (code, bitcode)), *fields = super().reduce(result._replace(type_annotation=""))
+        module = result.library._get_module_for_linking()
+        values = [*module.functions, *module.global_variables]
+        symbols = {value.name for value in values if not value.is_declaration}
+        library = name, kind, (code, parse_assembly("").as_bitcode())
+        return (library, *fields), symbols, zlib.compress(bitcode)
+
+    def rebuild(self, context: Any, payload: Any) -> Any:
+        fields, symbols, bitcode = payload
+        context.codegen()._engine._defined_symbols |= symbols
+        result = super().rebuild(context, fields)
+        result.library._get_module_for_linking = functools.cache(
+            lambda: parse_bitcode(zlib.decompress(bitcode))
+        )
+        return result
+
+
 class _KernelCache(caching.FunctionCache):
     """Numba stamps only the kernel's own file, but it compiles in callees and constants too."""
+
+    _impl_class = _CompactResults
 
     def __init__(self, function: Callable[..., Any], options: Mapping[str, object]) -> None:
         super().__init__(function)
         settings = sorted(options.items()), [vars(config)[name] for name in ("BOUNDSCHECK", "OPT")]
-        stamp = compute_source_digest(function.__module__), repr(settings)
+        # This module defines the files' format, and the kernel's module need not import it.
+        stamp = *map(compute_source_digest, (function.__module__, __name__)), repr(settings)
         self._cache_file = _CheckedFiles(self.cache_path, self._impl.filename_base, stamp)
         self._identity = function.__module__, function.__qualname__, stamp
 
@@ -55,7 +85,8 @@ class _KernelCache(caching.FunctionCache):
         They start at 1 in each process, so cached kernels of two processes could have one symbol
         for different code, such as `sort` and `argsort`. The linker keeps only the first.
         """
-        if (overload := super().load_overload(signature, context)) is None:
+        rtsys.initialize(context)  # Numba would also import all that only a compilation needs.
+        if (overload := self._load_overload(signature, context)) is None:
             key = next(bytecode.FunctionIdentity._unique_ids), self._identity, signature
             first_id = int.from_bytes(hashlib.sha256(repr(key).encode()).digest()[:7])
             bytecode.FunctionIdentity._unique_ids = itertools.count(first_id)

@@ -6,15 +6,12 @@ See journal/node-memory.md.
 import ctypes
 import functools
 import mmap
-import sys
 from pathlib import Path
 
 from numba.core import event
 
 from gammamesh.region.warmup import compile_kernels
 from gammamesh.runtime.logs import log_event
-
-BLAS_MODULE_NAME = "scipy.linalg.cython_blas"
 
 
 class _FirstCompilationListener(event.Listener):
@@ -35,25 +32,17 @@ class _FirstCompilationListener(event.Listener):
 @functools.cache
 def load_kernels() -> None:
     """Load every kernel that a replica calls, and compile those missing from the disk cache."""
-    # Numba imports SciPy's BLAS to see whether it exists. That costs 8 MB, and no kernel uses it.
-    is_blas_hidden = sys.modules.setdefault(BLAS_MODULE_NAME, None) is None  # type: ignore[arg-type]
-    try:
-        with event.install_listener("numba:compile", _FirstCompilationListener()):
-            compile_kernels()
-    finally:
-        if is_blas_hidden:
-            del sys.modules[BLAS_MODULE_NAME]
+    with event.install_listener("numba:compile", _FirstCompilationListener()):
+        compile_kernels()
 
 
-def release_compiler_pages() -> None:
-    """Unmap LLVM's unmodified pages from this process. Linux maps them again if they are used."""
+def release_library_pages() -> None:
+    """Unmap the libraries' unmodified pages. Linux maps those again that are used later."""
     libc = ctypes.CDLL(None)
     mapping: list[str] = []
     for fields in map(str.split, Path("/proc/self/smaps").read_text().splitlines()):
         if not fields[0].endswith(":"):
             mapping = fields
-        elif fields[:2] == ["Anonymous:", "0"] and "libllvmlite" in mapping[-1]:
+        elif fields[:2] == ["Anonymous:", "0"] and ".so" in mapping[-1] and "w" not in mapping[1]:
             start, end = (int(address, 16) for address in mapping[0].split("-"))
-            if "w" not in mapping[1]:
-                size = ctypes.c_size_t(end - start)
-                libc.madvise(ctypes.c_void_p(start), size, mmap.MADV_DONTNEED)
+            libc.madvise(ctypes.c_void_p(start), ctypes.c_size_t(end - start), mmap.MADV_DONTNEED)

@@ -20,7 +20,7 @@ from gammamesh.protocol.link.port import Station
 from gammamesh.region.log.store import RegionWrite
 from gammamesh.region.replica import Replica
 from gammamesh.runtime.disk_marks import DiskMarks
-from gammamesh.runtime.kernels import load_kernels, release_compiler_pages
+from gammamesh.runtime.kernels import load_kernels, release_library_pages
 from gammamesh.runtime.logs import log_event
 from gammamesh.runtime.rekeying import PlanReloader, get_address
 from gammamesh.runtime.slices import LoopScheduler
@@ -155,7 +155,7 @@ def run_node(
     regions = {replica.layout.region for replica in plan.replicas}
     calibrations = {region: read_calibration(plan_directory, region) for region in regions}
     load_kernels()
-    release_compiler_pages()
+    release_library_pages()
     runner = create_runner(plan)
     scheduler, reloader = LoopScheduler(runner), PlanReloader(plan, plan_directory, runner)
 
