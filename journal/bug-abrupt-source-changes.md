@@ -1,4 +1,4 @@
-# A source that weakens or is moved within one second is misjudged (open)
+# A source that weakens or is moved within one second is misjudged (the move is open)
 
 **Found by** the `interacting` campaign ([scene-fit.md](scene-fit.md)), and reduced to small sites for the tests.
 
@@ -10,6 +10,11 @@
 
 The small sites have 10% of scatter on each path, drawn anew after a move. Beside 16 steady sources of 10 to 20,000 cps, no detector was named.
 
-**Cause.** Not traced. A path cannot follow a step, and what is left of a weakened source is seen mostly by one detector, as a fault would be.
+**Cause of the first two rows.** The change test ends the source after one second, in which its remnant cannot show. The classifier then saw a rise at one detector that began with the source's last seconds,
+took it for a burst, and quarantined the only detector that showed the remnant well.
 
-**Tests.** `tests/known_issues/test_open_changed_sources.py` has an expected failure for each row.
+**Fix.** A rise that begins within 8 s of the end of a source that added more to its detector is no fault until the slow deadline. The scene then lists the remnant under its old id, after 10 to 12 s on all three seeds.
+
+**The third row is open.** The change test sets the source in motion on one second of counts, and no path can follow a step, so its residual stands as a second source.
+
+**Tests.** `tests/engine/test_weakened_source_remnant.py`, and an expected failure for the move in `tests/known_issues/test_open_changed_sources.py`.

@@ -22,6 +22,20 @@ Testing the drops below provisional levels early too: a short window then left e
 
 **Cost.** The test takes 9% of the CPU time in seven `stacks` and `yard` seeds from 3614000. It found no removal in them.
 
+**A removal is an unverified item.** `interacting` 5020157 was `clear` over 3.8 cps that arrived 14 s after 7.3 cps had left the same point. The engine found a removal of the difference, and cleared the rest.
+The counts show only the net drop, so no removal excludes a weaker replacement. Each one is now listed like a peak in the calibration, until an operator accepts it.
+Sites of 10 that were `clear` over 4 cps that arrived 14 s after a removal at the same point (seeds from 5502000):
+
+| Removed (cps) | 6 | 8 | 12 | 20 |
+|---|---|---|---|---|
+| Before | 8 | 7 | 1 | 1 |
+| Now | 8 | 2 | 0 | 0 |
+
+What is left are net drops of under about 4 cps, which pass for a stack or for nothing. In 5020327, 5.1 cps replaced 5.2 cps after 15 s: afterwards the six nearest detectors were within 0.7 cps of their calibration.
+The gap lowered one detector by 44%, and no other by more than 2.5 standard deviations, as a vehicle or a counter's dropout would. A test of such dips was not built, because it would list every truck that halts beside a detector.
+In 5020157 the first 14 s were deeper than the lasting drop by 4.4 to 5.2 standard deviations, but so is the arrival of a stack with its carrier. With the `fixed` ground truth that drop passes for a stack, and is still `clear`.
+Both are the documented limit that a weak source in the calibration is background.
+
 **Open.**
 - The table predates `bug-stack-taken-for-removal.md`'s partial returns. After a removal of 10 cps, a source of 4 cps is now usually `undecided`.
 - A drop is accepted after 40 s. A source that arrives sooner cannot be told from a smaller removal, and has no level before it.
@@ -29,4 +43,4 @@ Testing the drops below provisional levels early too: a short window then left e
   a factor of 1.5 (before: 16), and after 110 m, 2 of 18 (before: 3). Strong ones can get further ids. Those figures predate
   [the scene](scene-fit.md#masked-sources), which fits the drop and the source together, and refutes the move that the change test then saw.
 
-**Tests.** `test_a_faint_source_alarms_minutes_after_a_removal` in `tests/engine/test_calibration_removal.py`. The source after 20 s is an expected failure there.
+**Tests.** `test_a_faint_source_alarms_minutes_after_a_removal` in `tests/engine/test_calibration_removal.py`. The source after 20 s is an expected failure there, and so is 5020327.

@@ -88,3 +88,23 @@ counters that step up then alarmed, against 10, and groups of five broke their l
 
 On fresh seeds the ratio is 96.7% ([figures](../docs/detection-figures.md#threats-among-other-sources)). What is left: faint threats are in time in 37 of 75 trials against the oracle's 48,
 and twice as many threats are missed for good. Those that were traced had evidence that levelled off below the threshold, mostly in rain. Wrong incidents were not worked on, and have nearly doubled since 0.4.0.
+
+## Wrong incidents
+
+The 64 seeds from 5060000 had 48 wrong incidents in 85 region-hours. 25 of the 36 seeds that had any were run again with every track logged, which gave 40 cases. I had expected paths that fit badly to cause nearly all of them.
+
+| Cases | Cause | Change |
+|---|---|---|
+| 10 | A faint moving source turned, and its path went on. A path beside no source predicts no counts, so it lasted 48 s, and its incident 20 s more, while a new track had the source. | It ends after 8 s without support once a successor exists. Its incident waits only for the merge. A course is published only if the counts favor it. |
+| 5 | A slow source was still taken to stand, and its motion passed for a second source. The path was then fitted around that one, which kept it for minutes. | A weaker track that was found beside a path before that path was known merges into it. |
+| 6 | The scene added a rise that the classifier had refused, or that the counts did not show. It may add only masked sources, but on a port some source has changed within 60 s of any onset, at any distance. | Sources that arrive over 120 s later mask nothing. A coincidence alone needs 6.9 nats in the plain counts. |
+| 8 | A stack of the calibration left, and the classifier alarmed | None: that is the alarm test, which 0.4.0 shares |
+| 5 | The residual of a strong source's wrong path stood as a source, after the path was known | None |
+| 6 | An incident outlasted its source, in rain or on a stack's drift, was misplaced, or was matched with another source's trail | None |
+
+What failed, and wrong guesses:
+
+* Ending the tracks that the scene declines. Most residuals are declined within 25 s, but so were two listed threats of one seed, for as long as they stood.
+* Requiring the plain counts to show every source of the scene. Those beside a strong source have -0.6 to 2.7 nats against them, and two faint ones that the classifier had taken for a ship have only 3 in favor. Both are exempt.
+* A shorter window of coincidence alone. The ghosts came a minute later, because the scene aligns the onset of a slow drift with any other change.
+* Not tried: refitting a path without the standing source that was found beside it. That is the test which the fifth row needs.

@@ -16,12 +16,13 @@ MAX_OVERLAP_S = 20
 
 
 def add_route(site, waypoints, strength_cps, speed_m_s):
-    """Add a source that follows `waypoints` from START_S + 10 on."""
+    """Add a source that follows `waypoints` from START_S + 10 on. Return each second's point."""
     lengths_m = np.append(0, np.hypot(*np.diff(waypoints, axis=0).T).cumsum())
+    distances_m = speed_m_s * (np.arange(site.end_s) - START_S - 10)
+    points = np.transpose([np.interp(distances_m, lengths_m, axis) for axis in waypoints.T])
     for time_s in range(START_S + 10, site.end_s):
-        distance_m = speed_m_s * (time_s - START_S - 10)
-        point = [np.interp(distance_m, lengths_m, axis) for axis in np.transpose(waypoints)]
-        site.rates[time_s] += compute_excess(site, point, strength_cps, scatter_sd=0)
+        site.rates[time_s] += compute_excess(site, points[time_s], strength_cps, scatter_sd=0)
+    return points
 
 
 def measure_overlap_s(site):
@@ -37,6 +38,14 @@ def test_a_source_that_is_found_again_after_a_sharp_turn_is_listed_once():
     site = SyntheticSite(190, seed, build_layout(12, seed=seed))
     add_route(site, site.generator.uniform(20, 400, (8, 2)), 5.0, 6.0)
     assert measure_overlap_s(site) < MAX_OVERLAP_S
+
+
+@pytest.mark.parametrize("seed", [5_503_000, 5_503_018])
+def test_a_course_that_the_counts_do_not_show_is_not_published(seed):
+    site = SyntheticSite(110, seed, build_layout(8, seed=seed))
+    points = add_route(site, site.generator.uniform(10, 260, (8, 2)), 5.0, 7.0)
+    sources = [source for decision in site.replay()[1] for source in decision.sources]
+    assert max(math.dist((item.x_m, item.y_m), points[item.last_s]) for item in sources) < 60
 
 
 @pytest.mark.parametrize("seed", [5_501_029, 5_501_042, 5_501_046])
