@@ -4,10 +4,11 @@
 
 The desk is real, and shares this process with the client. Its regions are scripted, so the routes
 that wait for the radio do not wait here. Each row has the first request, the median of the later
-ones, the status and the size. The slowest row is the last.
+ones, the longest stall of the desk's event loop, the status and the size. The slowest row is last.
 """
 
 import asyncio
+import gc
 import random
 import re
 import statistics
@@ -23,9 +24,11 @@ import httpx
 from benchmarks.period_report import HOUR_COUNT, add_incidents, generate_segments
 from gammamesh.desk.types.watch_log import HOUR_S
 from gammamesh.runtime.clock import SiteClock
+from gammamesh.runtime.udp import GC_THRESHOLDS
 from tests.desk.scripted_desk import ScriptedDesk, build_plan
 
 REQUEST_COUNT = 4
+PROBE_INTERVAL_S = 0.005
 STREAMING_PATH = "/api/events"
 QUERY_PATHS = (
     "/api/incidents?all=true",
@@ -35,13 +38,25 @@ QUERY_PATHS = (
 )
 
 
-def time_requests(name: str, send: Callable[[], httpx.Response]) -> tuple[float, str]:
-    times_ms = []
+async def record_stalls(stalls_ms: list[float]) -> None:
+    """An alarm that arrives during a stall waits for its end."""
+    while True:
+        expected_at = time.perf_counter() + PROBE_INTERVAL_S
+        await asyncio.sleep(PROBE_INTERVAL_S)
+        stalls_ms.append(1000 * (time.perf_counter() - expected_at))
+
+
+def time_requests(
+    desk: ScriptedDesk, name: str, send: Callable[[], httpx.Response]
+) -> tuple[float, str]:
+    times_ms, stalls_ms = [], [0.0]
+    probe = asyncio.run_coroutine_threadsafe(record_stalls(stalls_ms), desk._loop)
     for _ in range(REQUEST_COUNT):
         started_at = time.perf_counter()
         response = send()
         times_ms.append(1000 * (time.perf_counter() - started_at))
-    figures = f"{times_ms[0]:8.1f} {statistics.median(times_ms[1:]):8.1f} ms"
+    probe.cancel()
+    figures = f"{times_ms[0]:8.1f} {statistics.median(times_ms[1:]):8.1f} {max(stalls_ms):8.1f} ms"
     return max(times_ms), f"{figures} {response.status_code} {len(response.content):>11,} B {name}"
 
 
@@ -69,11 +84,11 @@ def time_routes(desk: ScriptedDesk) -> list[tuple[float, str]]:
         "/api/known-sources": {"operator": "A", "limits": limits},
     }
     rows = [
-        time_requests(path, partial(desk.http.get, path))
+        time_requests(desk, path, partial(desk.http.get, path))
         for path in (*list_paths(desk, incident_id), *QUERY_PATHS)
     ]
     for path, body in actions.items():
-        rows.append(time_requests(f"POST {path}", partial(desk.http.post, path, json=body)))
+        rows.append(time_requests(desk, f"POST {path}", partial(desk.http.post, path, json=body)))
     return rows
 
 
@@ -87,9 +102,7 @@ def run_benchmark(incident_count=15_000, detector_count=50_000, seed=1) -> None:
             segments = generate_segments(len(plan.layouts), start_s, seed)
             write = desk.desk.store.write_watch_segments(segments)
             asyncio.run_coroutine_threadsafe(write, desk._loop).result()
-            started_at = time.perf_counter()
-            desk.restart()
-            print(f"Restart: {time.perf_counter() - started_at:.1f} s")
+            gc.set_threshold(*GC_THRESHOLDS)
             print(*(row for _, row in sorted(time_routes(desk))), sep="\n")
         finally:
             desk.stop()

@@ -1,10 +1,12 @@
 """What leaves the desk: webhooks, CAP, GeoJSON, CSV and metrics."""
 
+import asyncio
 import base64
 import csv
 import hashlib
 import hmac
 import io
+import json
 import re
 import time
 from datetime import datetime
@@ -18,6 +20,7 @@ from lxml import etree
 from msgspec.structs import replace
 from prometheus_client.parser import text_string_to_metric_families
 
+from gammamesh.desk.api.support import ENCODING_BATCH_SIZE, encode_long_list
 from gammamesh.desk.notifications.cap import build_atom_feed, build_cap_message
 from gammamesh.desk.site_map import Outline
 from gammamesh.importers.config_file import read_config
@@ -205,6 +208,20 @@ def test_geojson_is_longitude_first_and_has_no_geometry_without_a_crs(create_des
         desk.publish(ALARM)
         geometries.append(desk.get_json("/api/incidents.geojson")["features"][0]["geometry"])
     assert geometries == [{"type": "Point", "coordinates": [4.1, 51.9]}, None]
+
+
+@pytest.mark.parametrize("count", [0, 1, ENCODING_BATCH_SIZE, 2 * ENCODING_BATCH_SIZE + 1])
+def test_long_list_is_whole_and_lets_the_event_loop_run(count):
+    async def encode_and_count_turns():
+        task, turn_count = asyncio.create_task(encode_long_list(range(count), str)), 0
+        while not task.done():
+            await asyncio.sleep(0)
+            turn_count += 1
+        return json.loads(task.result()), turn_count
+
+    items, turn_count = asyncio.run(encode_and_count_turns())
+    assert items == list(map(str, range(count)))
+    assert turn_count >= count / ENCODING_BATCH_SIZE
 
 
 def test_csv_keeps_formulas_as_text_and_negative_numbers_as_numbers(desk):

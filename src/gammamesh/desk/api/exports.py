@@ -21,26 +21,20 @@ DELAY_FIELDS = ("acknowledgement_delay_s", "arrival_delay_s", "closing_delay_s")
 FACT_FIELDS = ("category", "outcome", "is_escalated")
 
 
-def build_geojson(incidents: Iterable[Incident], geography: Geography) -> dict[str, Any]:
-    """Return RFC 7946 points. Without a site CRS, geometries are null and x_m, y_m remain."""
-    features = []
-    for incident in incidents:
-        properties = msgspec.structs.asdict(incident)
-        geometry = None
-        if incident.latitude is not None:
-            geometry = {"type": "Point", "coordinates": [incident.longitude, incident.latitude]}
-            properties["track_coordinates"] = [
-                geography.convert_to_degrees(point.x_m, point.y_m)[::-1] for point in incident.track
-            ]
-        features.append(
-            {
-                "type": "Feature",
-                "id": incident.incident,
-                "geometry": geometry,
-                "properties": properties,
-            }
-        )
-    return {"type": "FeatureCollection", "features": features}
+def build_feature(geography: Geography, incident: Incident) -> dict[str, Any]:
+    """Return an RFC 7946 point. Without a site CRS, its geometry is null and x_m, y_m remain."""
+    properties, geometry = msgspec.structs.asdict(incident), None
+    if incident.latitude is not None:
+        geometry = {"type": "Point", "coordinates": [incident.longitude, incident.latitude]}
+        properties["track_coordinates"] = [
+            geography.convert_to_degrees(point.x_m, point.y_m)[::-1] for point in incident.track
+        ]
+    return {
+        "type": "Feature",
+        "id": incident.incident,
+        "geometry": geometry,
+        "properties": properties,
+    }
 
 
 def build_csv(facts: Iterable[IncidentFacts]) -> bytes:

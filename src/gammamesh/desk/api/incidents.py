@@ -4,19 +4,21 @@ import asyncio
 import itertools
 import math
 import time
+from functools import partial
 from typing import Annotated, Any, Literal
 
 import msgspec
 from fastapi import APIRouter, HTTPException, Query, Response
 
 from gammamesh.desk.api.access import ViewerDesk
-from gammamesh.desk.api.exports import build_csv, build_geojson
+from gammamesh.desk.api.exports import build_csv, build_feature
 from gammamesh.desk.api.regions import RETRY_HEADERS, require_decisions
 from gammamesh.desk.api.search import HistoryFilter, Search
 from gammamesh.desk.api.support import (
     IncludeClosed,
     build_json_response,
     describe_route,
+    encode_long_list,
 )
 from gammamesh.desk.documents.incident_facts import list_facts
 from gammamesh.desk.incidents.projection import Entry
@@ -98,7 +100,8 @@ async def list_incidents(
 ) -> Response:
     """The open incidents, oldest first."""
     incidents = await select_incidents(desk, search, include_closed, limit)
-    return build_json_response(incidents, build_completeness_headers(desk))
+    headers = build_completeness_headers(desk)
+    return build_json_response(await encode_long_list(incidents), headers)
 
 
 @router.get("/incidents.geojson", **describe_route(dict[str, Any], None, "application/geo+json"))
@@ -106,10 +109,12 @@ async def export_geojson(
     desk: ViewerDesk, search: Search, include_closed: IncludeClosed = False
 ) -> Response:
     """The incidents as a FeatureCollection. Geometries are null if the site has no CRS."""
-    collection = build_geojson(await select_incidents(desk, search, include_closed), desk.geography)
-    if regions := desk.statuses.list_incomplete_regions():
+    incidents = await select_incidents(desk, search, include_closed)
+    regions, headers = desk.statuses.list_incomplete_regions(), build_completeness_headers(desk)
+    features = await encode_long_list(incidents, partial(build_feature, desk.geography))
+    collection: dict[str, Any] = {"type": "FeatureCollection", "features": msgspec.Raw(features)}
+    if regions:
         collection["incomplete_regions"] = regions
-    headers = build_completeness_headers(desk)
     return Response(msgspec.json.encode(collection), 200, headers, "application/geo+json")
 
 

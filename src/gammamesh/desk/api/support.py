@@ -1,5 +1,7 @@
 """msgspec types as FastAPI request and response schemas."""
 
+import asyncio
+from collections.abc import Callable, Sequence
 from types import UnionType
 from typing import Annotated, Any, TypeVar
 
@@ -11,9 +13,11 @@ from gammamesh.desk.service import Desk
 from gammamesh.desk.types.schema import ErrorBody
 
 MAX_BODY_SIZE = 64 * 1024
+ENCODING_BATCH_SIZE = 200
 REFERENCE_TEMPLATE = "#/components/schemas/{name}"
 
 Body = TypeVar("Body")
+Item = TypeVar("Item")
 IncludeClosed = Annotated[bool, Query(alias="all", description="Include closed ones.")]
 schema_components: dict[str, Any] = {}
 """The schemas that `describe_route` has referenced, for the OpenAPI document."""
@@ -47,6 +51,20 @@ def build_json_response(
     """`value` is encoded unless it is already bytes."""
     data = value if isinstance(value, bytes) else msgspec.json.encode(value)
     return Response(data, status_code, headers, "application/json")
+
+
+async def encode_long_list(
+    items: Sequence[Item], convert: Callable[[Item], object] = lambda item: item
+) -> bytes:
+    """Return the converted `items` as a JSON array. The event loop runs between their batches."""
+    encoder, parts = msgspec.json.Encoder(), [b"["]
+    for start in range(0, len(items), ENCODING_BATCH_SIZE):
+        if start:
+            parts.append(b",")
+            await asyncio.sleep(0)
+        batch = items[start : start + ENCODING_BATCH_SIZE]
+        parts.append(encoder.encode(list(map(convert, batch)))[1:-1])
+    return b"".join([*parts, b"]"])
 
 
 async def read_body(request: Request, body_type: type[Body] | UnionType) -> Body:
