@@ -4,6 +4,7 @@ Lost incidents, contexts and pins are always requested. Lost counts are requeste
 longer silence, since single seconds of the halo hardly matter.
 """
 
+import functools
 import math
 from collections import deque
 from dataclasses import dataclass, field
@@ -58,6 +59,9 @@ MAX_LAG_S, MAX_HISTORY_LAG_S = 30, 600
 
 Requested counts wait for idle air time, and so may be much older.
 """
+
+_decode_broadcast = functools.lru_cache(64)(decode_recent)
+"""Several replicas of a process hear each broadcast. None of them modifies the result."""
 
 
 @dataclass(slots=True)
@@ -137,7 +141,7 @@ class HaloSubscriber:
         self, peer: int, payload: bytes, log_time: float, timeline: Timeline, now: float
     ) -> None:
         region, neighbor = self._find_neighbor(peer)
-        sent_s, readings, _ = decode_recent(payload[HALO_HEADER.size :])
+        sent_s, readings, _ = _decode_broadcast(payload[HALO_HEADER.size :])
         layout_digest, state_digest = HALO_HEADER.unpack_from(payload)
         # Regions keep their own time. Readings of a region with another time would be misaligned.
         if not _is_timely(sent_s, log_time, timeline):
