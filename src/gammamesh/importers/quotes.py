@@ -15,8 +15,10 @@ def close_quotes(text: str, delimiter: str, width: int) -> str:
     most `width` cells is dropped.
     """
     separators = re.escape(delimiter) + r"\n"
-    quoted_cell = rf'(?<![^{separators} ])"(?:[^"\n]++|"")*+" *+(?![^{separators}])'
-    valid_text = re.compile(rf'(?:[^"]++|{quoted_cell}|(?<=[^{separators} ])")*+')
+    # Each possessive group is atomic too. Before 3.11.5, as in Debian 12, Python otherwise keeps
+    # the position of a failed repetition, and this loop never ends.
+    quoted_cell = rf'(?<![^{separators} ])"(?>[^"\n]++|"")*+" *+(?![^{separators}])'
+    valid_text = re.compile(rf'(?>[^"]++|{quoted_cell}|(?<=[^{separators} ])")*+')
     parts, position = [], 0
     while (match := valid_text.match(text, position)) and match.end() < len(text):
         start = text.rfind("\n", 0, match.end()) + 1
@@ -52,7 +54,7 @@ def _read_record(text: str, start: int, delimiter: str, width: int) -> tuple[lis
 def _split_line(line: str, delimiter: str, width: int) -> list[str]:
     """Return the cells of one line. Those past `width` rejoin the cell with the stray quote."""
     separator = re.escape(delimiter)
-    pattern = rf'(?:^|{separator}) *(?:"((?:[^"]|"")*+)" *(?![^{separator}])|("?)([^{separator}]*))'
+    pattern = rf'(?:^|{separator}) *(?:"((?>[^"]|"")*+)" *(?![^{separator}])|("?)([^{separator}]*))'
     matches = re.findall(pattern, " " + line.rstrip("\n"))
     cells = [quoted.replace('""', '"') or plain for quoted, _, plain in matches]
     stray = next((index for index, match in enumerate(matches) if match[1]), None)
