@@ -1,13 +1,17 @@
 """The audit of an alarm for a standing source that a moving one passed."""
 
 import asyncio
+import lzma
 import math
+from pathlib import Path
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
 from gammamesh.audit.evidence import Evidence
 from gammamesh.audit.paths import UNSEEN_S, find_paths
+from gammamesh.audit.verification import compare_sources, verify_readings
 from tests.desk.scripted_desk import build_decision, build_source
 from tests.desk.test_audit_sources import audit_alarm
 from tests.engine.synthetic import CONFIG, START_S, SyntheticSite, build_layout
@@ -50,6 +54,16 @@ def test_a_moving_source_excuses_no_wrong_estimate(passage, changes, expected_te
     sources = tuple(replace(item, **changes) if item is source else item for item in alarm.sources)
     mismatches = audit_alarm(site, counts, replace(alarm, sources=sources), decisions=decisions)
     assert any(f"{source.incident}: the {expected_text}" in text for text in mismatches)
+
+
+def test_the_subtraction_error_of_five_other_sources_refutes_no_true_location():
+    """Recorded from a simulated working port. Incident 1-32 is within 12 m of its source."""
+    recording = lzma.decompress((Path(__file__).parent / "data/crowded-alarm.json.xz").read_bytes())
+    evidence, calibration = msgspec.json.decode(recording, type=tuple[Evidence, bytes])
+    report = verify_readings(evidence)
+    compare_sources(report, evidence, calibration)
+    assert all(item.recomputed for item in report.sources)
+    assert report.mismatches == []
 
 
 def test_a_path_of_a_neighbor_lasts_from_one_stop_to_the_next():

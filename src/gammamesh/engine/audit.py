@@ -366,6 +366,10 @@ def fit_source(
     )
     expected_cps += weather_cps
     variance += (MODEL_SCATTER * weather_cps) ** 2
+    # The engine fits a moving source together with those around it, which takes less from it.
+    is_shared = path_variance.any() or (source.is_moving and other_cps.any())
+    if is_shared:
+        variance *= measure_overdispersion((means_cps[slots] - expected_cps) / np.sqrt(variance))
     window = Measurement(
         means_cps[slots] - expected_cps, variance, reading_counts[slots], expected_cps
     )
@@ -373,9 +377,16 @@ def fit_source(
         geometry, config, slots, window, point, geometry.attenuation_per_m
     ).locate()
     fitted = convert_to_source(estimate, source.incident, source.first_s, source.last_s)
-    # The engine fits a moving source together with those around it, which takes less from it.
-    is_shared = path_variance.any() or (source.is_moving and other_cps.any())
     return Recomputation(fitted, bool(weather_cps.any() or transients.any() or is_shared))
+
+
+def measure_overdispersion(scores: Floats) -> float:
+    """Return the factor, at least 1, by which the negative z-`scores` exceed their unit variance.
+
+    The audited source only adds counts, so deficits measure the error of all that was subtracted.
+    """
+    deficits = scores[scores < 0]
+    return max(float(deficits @ deficits) / max(len(deficits), 1), 1.0)
 
 
 def sum_present_sources(
