@@ -34,3 +34,13 @@ Nobody had measured it, and it was the largest part. With 499 incidents, Chromiu
 The 499 labels also covered the whole map. Every incident in view keeps a marker that can be clicked, and the queue says how many unlisted ones are not acknowledged.
 Rendering only the cards in view would have kept one long list, but the guard against clicks on moved buttons measures every card. My first cache of markers kept a label after "Show fewer",
 because the page's element was the cached one.
+
+## A desk at 200,000 detectors
+
+The first port of 200,000 detectors overloaded both desks after 300 s, at about 60 decisions a second. A desk that falls behind polls more often, because its confirmations are overdue, so it did not recover:
+it dropped a quarter of its datagrams, and showed up to 1,330 of 2,000 regions as `no_quorum`. Both desks and their clients shared four virtual cores.
+
+The largest single cost, 22%, was quadratic: each decision looked at every listed incident for a clock that was ahead of its own region's. Each region now has the latest start of its incidents, in one array.
+Two more scans of all open incidents ran for each decision, for known sources that did not exist. The rest is flat, and half of it is the radio link.
+
+The question for one more run: with those scans gone, and a core of its own, does a desk keep up with the same counts?

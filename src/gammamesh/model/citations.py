@@ -12,12 +12,10 @@ from gammamesh.model.intervals import Interval, merge_intervals
 
 def attach_citations(decision: Decision, citations: Sequence[Citation]) -> Decision:
     """Return `decision` with `citations`, the union of their batches, and their checksums' sum."""
-    batches = merge_batches(
-        part
-        for citation in citations
-        for batch in citation.batches
-        for part in _convert_batch(decision, batch)
-    )
+    parts = [batch for citation in citations for batch in citation.batches]
+    if decision.earlier_corrections:
+        parts = [part for batch in parts for part in _convert_batch(decision, batch)]
+    batches = merge_batches(parts)
     checksum = sum(item.checksum for item in set(citations)) % MODULUS
     return replace(
         decision, citations=tuple(citations), batches=batches, evidence_checksum=checksum

@@ -73,6 +73,8 @@ class IncidentProjection:
         self._stale_ids: set[str] = set()
         self._changed_ids: list[str] = []
         self._escalated_ids: set[str] = set()
+        self._matched_ids: set[str] = set()
+        """Of the `entries` that a known source explains, or that violate its limits."""
         self.deferred_ids: dict[str, None] = {}
         """Of the closed incidents that `entries` still lacks after a start, oldest first."""
         self.attention_times: dict[str, float] = {}
@@ -89,13 +91,12 @@ class IncidentProjection:
             self._stale_ids.add(history.source.incident)
             is_new = history.last_sequence == history.intervals[-1].first.sequence
             first_s = min(first_s, history.first_s if is_new else history.source.last_s)
-        if first_s < math.inf:
+        if first_s < math.inf and (self.deferred_ids or self._matched_ids):
             # A known source limits the count of simultaneous incidents, ended ones included.
             self._stale_ids.update(
                 incident_id
                 for incident_id in self.index.list_nearby_in_time(first_s, math.inf)
-                if incident_id in self.deferred_ids
-                or (incident_id in self.entries and any(self.entries[incident_id].evidence.match))
+                if incident_id in self.deferred_ids or incident_id in self._matched_ids
             )
 
     def defer_incidents(self, open_ids: Iterable[str], updated_before_at: float) -> None:
@@ -163,9 +164,9 @@ class IncidentProjection:
     ) -> list[str]:
         """Rebuild the incidents that may have changed, and return the ids of those that did."""
         self._stale_ids.update(
-            incident.incident
-            for incident in self.open_incidents.values()
-            if incident.state == "active" and any(self.entries[incident.incident].evidence.match)
+            incident_id
+            for incident_id in self.open_incidents.keys() & self._matched_ids
+            if self.open_incidents[incident_id].state == "active"
         )
         groups = {tuple(self.index.list_members(item)) for item in self._stale_ids}
         self._stale_ids.clear()
@@ -191,6 +192,9 @@ class IncidentProjection:
         for member in members:
             self.attention_times.pop(member, None)
             self.deferred_ids.pop(member, None)
+            self._matched_ids.discard(member)
+        if any(match):
+            self._matched_ids.add(incident_id)
         if entry.incident.attention_at is not None:
             self.attention_times[incident_id] = entry.incident.attention_at
         self.entries[incident_id] = entry

@@ -15,6 +15,7 @@ from collections.abc import Callable, Iterable, Iterator
 from typing import Any
 
 import msgspec
+import numpy as np
 
 from gammamesh.desk.change_signal import ChangeSignal
 from gammamesh.desk.geography import Geography
@@ -25,6 +26,7 @@ from gammamesh.desk.types.histories import (
     MAX_ARRIVAL_DELAY_S,
     ReceivedDecision,
     RegionIncidentHistory,
+    compute_min_ahead_start_s,
     link_concurrent_histories,
     update_histories,
 )
@@ -69,6 +71,8 @@ class Mirror:
         self._recent = [deque[ReceivedDecision](maxlen=RECENT_DECISION_COUNT) for _ in regions]
         self._recent_json: list[dict[int, bytes]] = [{} for _ in regions]
         self._histories: list[dict[str, RegionIncidentHistory]] = [{} for _ in regions]
+        self._latest_starts_s = np.full(len(regions), -np.inf)
+        """By region, a time that none of its histories starts after."""
         self._pending_decisions: list[ReceivedDecision] = []
         self._pending_by_key: dict[tuple[int, int], ReceivedDecision] = {}
         """The last of `_pending_decisions` with each (region, sequence)."""
@@ -138,9 +142,11 @@ class Mirror:
             changed = changes.setdefault(region, {})
             updated = list(update_histories(self._histories[region] | changed, received))
             changed.update((item.source.incident, item) for item in updated)
+            self._index_starts(updated)
             is_new = (region, received.decision.sequence) in new_keys
             if updated and (is_new or received.delay_s <= MAX_ARRIVAL_DELAY_S):
-                listed = self._iterate_listed_histories(changes)
+                min_start_s = compute_min_ahead_start_s(received.decision)
+                listed = self._iterate_listed_histories(changes, min_start_s)
                 for item in link_concurrent_histories(updated, listed, received.decision):
                     changes.setdefault(item.region, {})[item.source.incident] = item
         histories = [history for changed in changes.values() for history in changed.values()]
@@ -165,11 +171,20 @@ class Mirror:
             self._handle_histories(histories)
             self.changed.notify()
 
+    def _index_starts(self, histories: Iterable[RegionIncidentHistory]) -> None:
+        starts_s = self._latest_starts_s
+        for item in histories:
+            starts_s[item.region] = max(starts_s[item.region], item.intervals[0].start_s)
+
     def _iterate_listed_histories(
-        self, changes: dict[int, dict[str, RegionIncidentHistory]]
+        self, changes: dict[int, dict[str, RegionIncidentHistory]], min_start_s: float
     ) -> Iterator[RegionIncidentHistory]:
-        """Yield the histories of each region's newest published decision, after `changes`."""
-        for region, recent in enumerate(self._recent):
+        """Yield the histories of each region's newest published decision, after `changes`.
+
+        It skips the regions in which none starts after `min_start_s`, which are usually all.
+        """
+        for region in np.flatnonzero(self._latest_starts_s > min_start_s).tolist():
+            recent = self._recent[region]
             for source in recent[-1].decision.sources if recent else ():
                 key = source.incident
                 if history := changes.get(region, {}).get(key) or self._histories[region].get(key):
@@ -207,6 +222,7 @@ class Mirror:
             self._lost_ids.update((decision.region, item.incident) for item in decision.sources)
         for history in histories:
             self._histories[history.region][history.source.incident] = history
+        self._index_starts(histories)
 
     async def wait_for_commit(self, timeout_s: float = 0.5) -> None:
         """Return once every decision received so far is published, or after `timeout_s`."""

@@ -230,6 +230,11 @@ def update_histories(
         )
 
 
+def compute_min_ahead_start_s(decision: Decision) -> float:
+    """Return the start after which a history that precedes `decision` has a clock that is ahead."""
+    return decision.time_s + 2 * MAX_ARRIVAL_DELAY_S
+
+
 def link_concurrent_histories(
     changed: Sequence[RegionIncidentHistory],
     listed: Iterable[RegionIncidentHistory],
@@ -240,7 +245,7 @@ def link_concurrent_histories(
     It has just `changed` those histories. Any of the `listed` ones that opened well after its date
     is therefore dated by a clock that is ahead of its region's.
     """
-    min_start_s = decision.time_s + 2 * MAX_ARRIVAL_DELAY_S
+    min_start_s = compute_min_ahead_start_s(decision)
     ahead = [
         item
         for item in listed

@@ -53,6 +53,8 @@ class HistoryIndex:
 
     def list_members(self, incident_id: str) -> list[str]:
         """Return every id that is merged with `incident_id`, the survivor first."""
+        if incident_id not in self._merge_links:
+            return [incident_id]
         members, frontier = {incident_id}, [incident_id]
         while frontier:
             linked = self._merge_links.get(frontier.pop(), set()) - members
