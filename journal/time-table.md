@@ -297,3 +297,4 @@ The last two fault runs were never checked against the promises, and one machine
 1. With one replica of every region lost at once (a power loss, a partition or an empty disk), does the recorded history keep every promise and deadline, and how much later is each alarm than on the same counts without faults?
 2. Does a desk serve 20 consoles and 200 phones within 250 ms under the real decisions of 50,000 detectors?
 3. Do delay, bytes and CPU for each region agree within 20% at 2,000, 50,000 and 200,000 detectors?
+4. At 10% loss in a storm, do the regions now keep their quorum when one replica of each returns?
