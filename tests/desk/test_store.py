@@ -1,5 +1,6 @@
 """The desk's file: a full disk, and the migration from release 0.1.0."""
 
+import asyncio
 import contextlib
 import lzma
 import sqlite3
@@ -9,7 +10,7 @@ import pytest
 
 from gammamesh.desk.link.status import RegionStatus
 from gammamesh.desk.mirror.decision_mirror import RECENT_DECISION_COUNT
-from gammamesh.desk.store.database import FILE_NAME, _decode_row, _encode_row
+from gammamesh.desk.store.database import FILE_NAME, _decode_row, _encode_row, open_store
 from gammamesh.model.config import Config
 from gammamesh.model.config.desk import DeskConfig
 from gammamesh.runtime.clock import SiteClock
@@ -164,3 +165,14 @@ def test_version_2_keeps_its_decisions_and_the_motion_of_its_incidents(desk):
     desk.start()
     assert desk.get_json("/api/regions/0/decisions") == expected_decisions
     assert desk.get_json("/api/incidents/0-1")["is_moving"]
+
+
+def test_the_rows_of_many_regions_are_written_in_a_few_statements(tmp_path):
+    """Each statement waits for the GIL, so their number sets the delay of a busy desk's commit."""
+    times_s, statements = {region: 1000 + region for region in range(500)}, []
+    with contextlib.closing(open_store(tmp_path, "test", len(times_s))) as store:
+        store._file.writer.set_trace_callback(statements.append)
+        asyncio.run(store.write_evidence_times(times_s))
+    assert len(statements) < 10
+    with contextlib.closing(open_store(tmp_path, "test", len(times_s))) as store:
+        assert store.initial.evidence_times_s == times_s

@@ -2,10 +2,11 @@
 
 import asyncio
 import contextlib
+import itertools
 import sqlite3
 import zlib
 from collections import defaultdict
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
 from typing import Any, NamedTuple, TypeVar
@@ -69,6 +70,8 @@ CHECKPOINT_NAME = "incident_checkpoint"
 WRITE_TIMEOUT_S = 5.0
 RESERVE_TIMEOUT_S = 5.0
 READ_TIMEOUT_S = 20.0
+MAX_JOINED_ROW_COUNT = 240
+"""A row has up to 4 parameters, and SQLite before 3.32 allows 999 in a statement."""
 CHECKSUM_SIZE = 4
 RECORD_MARKER = msgspec.msgpack.encode("id")
 """The first key of an encoded record, which is on its leaf page however long the record is."""
@@ -444,8 +447,8 @@ class DeskStore:
     def _commit(self, rows: Rows) -> None:
         with self._file.convert_errors(), self._file.writer as writer:
             writer.execute("BEGIN")
-            for (statement, *key), columns in rows.items():
-                writer.execute(statement, (*key, *columns))
+            for statement, parameters in _join_inserts(rows):
+                writer.execute(statement, parameters)
 
     def _try_commit(self, rows: Rows) -> str | None:
         """Return the error, if there is one that a retry may overcome."""
@@ -494,6 +497,20 @@ class DeskStore:
                 return await asyncio.wrap_future(self._read_executor.submit(function))
         except TimeoutError:
             raise StorageError(f"a read took over {READ_TIMEOUT_S:g} s") from None
+
+
+def _join_inserts(rows: Rows) -> Iterator[tuple[str, list[Any]]]:
+    """Yield (statement, parameters), with consecutive rows of one INSERT in one statement.
+
+    After each statement the thread waits for the GIL, which a busy event loop keeps for 5 ms.
+    """
+    for statement, group in itertools.groupby(rows.items(), lambda row: row[0][0]):
+        values = [(*key[1:], *columns) for key, columns in group]
+        placeholders = statement.partition(" VALUES ")[2]
+        row_count = MAX_JOINED_ROW_COUNT if placeholders else 1
+        for first in range(0, len(values), row_count):
+            batch = values[first : first + row_count]
+            yield statement + f", {placeholders}" * (len(batch) - 1), [*itertools.chain(*batch)]
 
 
 def _build_record_rows(statement: str, records: Iterable[Record]) -> Rows:
