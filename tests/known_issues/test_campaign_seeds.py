@@ -81,10 +81,16 @@ def test_a_standing_source_without_an_alarm_is_never_cleared():
     assert "clear over a standing source" not in [item.metric for item in findings.violations]
 
 
+BELOW_THRESHOLD = pytest.mark.xfail(
+    raises=AssertionError, reason="journal/bug-suspected-source-in-rain-missed.md"
+)
+
+
 @pytest.mark.timeout(3000)
-@pytest.mark.parametrize(("layout", "seed"), [("grid", 2000405), ("harbor", 2000537)])
-def test_each_suspected_source_in_a_learned_shower_alarms(layout, seed):
-    findings = run_seed("weather-delay", "fixed", SiteLayout(layout), seed)[0].findings
+@pytest.mark.parametrize("seed", [2000405, 2000537, pytest.param(5570017, marks=BELOW_THRESHOLD)])
+def test_each_suspected_source_in_a_learned_shower_alarms(seed):
+    ground_truth, layout = VARIANTS[(seed + seed // 4) % 4]
+    findings = run_seed("weather-delay", ground_truth, SiteLayout(layout), seed)[0].findings
     assert None not in findings.samples["delay (s): learned_shower"]
 
 
