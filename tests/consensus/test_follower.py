@@ -28,7 +28,7 @@ def start_next_term():
 def test_a_new_leader_sends_only_the_gap_before_an_earlier_leaders_entries():
     log, receiver = start_next_term()
     answers = receiver.receive_append(build_append(2, (1, 5), [2]), True)
-    assert answers == [Reject(2, LogPosition(1, 1), 2, False)]
+    assert answers == [Reject(2, LogPosition(1, 1), 2, False, received_index=6)]
     assert receiver.receive_append(build_append(2, (1, 1), [1]), True) == [Ack(2, 6, True)]
     assert [entry.term for entry in log.read_entries(1, 1000)] == [1, 1, 1, 1, 1, 2]
 
@@ -45,7 +45,13 @@ def test_a_gap_is_reported_while_an_earlier_reference_awaits_its_counts():
     receiver.receive_append(Append(1, LogPosition(1, 1), 1, ((1, Payload(b"keys", 7)),)), True)
     receiver.receive_append(build_append(1, (1, 3), [1]), True)
     answers = receiver.receive_append(build_append(1, (1, 6), [1]), True)
-    assert answers == [Ack(1, 1, True, 1), Reject(1, LogPosition(1, 2), 3, False, False, (5, 6))]
+    assert answers == [Ack(1, 1, True, 1), Reject(1, LogPosition(1, 2), 3, False, False, (5, 6), 7)]
+
+
+def test_a_replica_that_has_not_recovered_reports_no_received_entry():
+    receiver = LogReceiver(create_log(), refuse_reference)
+    reject = receiver.receive_append(build_append(1, (1, 3), [1]), False)[-1]
+    assert reject.received_index == 0
 
 
 def test_an_acknowledgement_replaces_the_answers_that_wait():

@@ -85,3 +85,10 @@ def test_impossible_terms_are_refused_without_effect(message, cause):
     with pytest.raises(ProtocolError, match=cause):
         node.receive(1, messages.encode_message(message), 1.0)
     assert node.take_write() is None
+
+
+@given(integers, positions, integers, entries)
+def test_an_append_holds_the_data_of_each_entry_unchanged(term, previous, commit_index, items):
+    """A desk finds a decision in the message that it has overheard by its offset in bytes."""
+    encoded = messages.encode_message(messages.Append(term, previous, commit_index, items))
+    assert encoded.endswith(b"".join(payload.data for _, payload in items))

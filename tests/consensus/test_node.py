@@ -195,6 +195,39 @@ def test_confirmation_completes_without_proposals():
     assert group.run_until(lambda: node.confirmed_round >= confirmation_round, 3)
 
 
+def test_confirmation_needs_a_commit_but_not_that_of_the_newest_entry():
+    group, leader, followers = start_group()
+    group.rebuild_probabilities = 0, 0, 1
+    group.run_for(3)
+    node = group.nodes[leader]
+    commit_index, confirmation_round = node.log.commit_index, node.request_confirmation(group.now)
+    assert not group.run_until(lambda: node.confirmed_round >= confirmation_round, 3)
+    results = iter([group._referenced_data[0]])
+    group.nodes[followers[0]].receiver._rebuild_entry = lambda *_: next(results, None)
+    assert group.run_until(lambda: node.confirmed_round >= confirmation_round, 2)
+    assert commit_index < node.log.commit_index < confirmation_round
+
+
+def test_answers_to_entries_that_left_before_a_request_do_not_confirm_it():
+    group, leader, followers = start_group()
+    node = group.nodes[leader]
+    node.propose(b"entry", group.now)
+    group.poll(leader)
+    confirmation_round = node.request_confirmation(group.now)
+    assert group.run_until(lambda: node.log.commit_index == confirmation_round - 1, 1)
+    group.cut_links = {(leader, follower) for follower in followers}
+    assert not group.run_until(lambda: node.confirmed_round >= confirmation_round, 10)
+
+
+def test_a_new_leader_with_one_peer_left_survives_a_long_burst():
+    group, dead, followers = start_group()
+    group.kill(dead)
+    assert group.run_until(group.get_leader, 10)
+    node = group.get_leader()
+    group.cut_links = {(follower, node.rank) for follower in followers}
+    assert not group.run_until(lambda: not node.is_leader, 6)
+
+
 def test_leader_with_a_stalled_disk_resigns():
     group, leader, _ = start_group()
     group.fsync_s = 1000
@@ -229,14 +262,18 @@ def test_only_a_follower_that_is_nearly_current_gets_a_short_repair_at_once(abse
 
 
 def test_snapshot_resumes_after_lost_chunks():
-    group, _, (follower, _) = start_group()
-    group.run_for(600)
-    group.loss_probability = 0.1
-    group.start(follower, create_empty_state())
-    assert group.run_until(lambda: group.snapshot_count == 1, 120)
-    chunks = [decode_message(payload) for _, _, payload in group.sent]
-    chunk_bytes = sum(len(chunk.data) for chunk in chunks if isinstance(chunk, SnapshotChunk))
-    assert chunk_bytes < 2 * group.snapshot_bytes
+    durations_s = []
+    for seed in range(8):
+        group = Group(seed=seed)
+        group.run_for(610.9)
+        group.loss_probability, start_s = 0.1, group.now
+        group.start((group.get_leader().rank + 1) % 3, create_empty_state())
+        assert group.run_until(lambda group=group: group.snapshot_count == 1, 150)
+        durations_s.append(group.now - start_s)
+        chunks = [decode_message(payload) for _, _, payload in group.sent]
+        chunk_bytes = sum(len(chunk.data) for chunk in chunks if isinstance(chunk, SnapshotChunk))
+        assert chunk_bytes < 2 * group.snapshot_bytes
+    assert sum(durations_s) / len(durations_s) < 115
 
 
 def test_power_loss_of_all_replicas_recovers_unattended():

@@ -1,4 +1,4 @@
-from gammamesh.consensus.limits import DEFAULT_SIZE_LIMITS
+from gammamesh.consensus.limits import DEFAULT_SIZE_LIMITS, REPAIR_TIMEOUT_S
 from gammamesh.consensus.log import RaftLog
 from gammamesh.consensus.messages import Ack, Reject
 from gammamesh.consensus.stream import FollowerStream
@@ -28,3 +28,32 @@ def test_both_reported_gaps_are_sent_and_not_the_entries_between_them():
             append = stream.build_message({})
             spans.append((append.previous.log_index + 1, len(append.entries)))
     assert spans == [(2, 1), (6, 2)]
+
+
+def create_stream():
+    log = RaftLog(StoredState(1, LOG_START, [Entry(index, 1, b"entry") for index in range(1, 10)]))
+    return FollowerStream(log, DEFAULT_SIZE_LIMITS, lambda: None, 0.0)
+
+
+def test_entries_that_the_follower_holds_as_references_are_not_sent():
+    stream = create_stream()
+    stream.fill_gap(LogPosition(1, 2), 9, 0.0)
+    stream.receive_ack(Ack(1, 2, True, held_count=4))
+    assert stream.build_message({}).previous == LogPosition(1, 6)
+
+
+def test_a_reliable_broadcast_is_repaired_only_after_the_timeout():
+    stream, reject = create_stream(), Reject(1, LogPosition(1, 1), 2, False)
+    stream.record_reliable_entries(range(2, 3))
+    stream.receive_reject(reject, 1.0)
+    assert stream.build_message({}) is None
+    stream.receive_reject(reject, 2.0 + REPAIR_TIMEOUT_S)
+    assert stream.build_message({}).previous == LogPosition(1, 1)
+
+
+def test_only_a_voters_answer_shows_a_received_entry():
+    stream = create_stream()
+    stream.receive_ack(Ack(1, 2, False, held_count=4))
+    assert stream.received_index == 0
+    stream.receive_ack(Ack(1, 2, True, held_count=4))
+    assert stream.received_index == 6

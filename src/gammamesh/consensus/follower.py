@@ -170,6 +170,7 @@ class LogReceiver:
         if log.last.term == log.term and not self._has_diverged:
             match_index = log.last.log_index  # Only this leader has written that entry.
         answers: list[Ack | Reject] = []
+        received_index = max(self._buffer, default=0) * is_voter
         if match_index >= 0:
             log.commit_through(min(commit_index, match_index))
             self._has_matched = True
@@ -180,13 +181,14 @@ class LogReceiver:
             if held_count and (gap := self._find_gap(match_index, last.log_index)):
                 hint = LogPosition(self._buffer[gap[0] - 1].term, gap[0] - 1)
                 next_gap = self._find_gap(gap[1], last.log_index)
-                return [*answers, Reject(log.term, hint, gap[1], False, False, next_gap)]
+                reject = Reject(log.term, hint, gap[1], False, False, next_gap, received_index)
+                return [*answers, reject]
         if not self._matches(missing):
             hint = log.get_position(max(log.find_match_bound(missing), log.commit_index))
-            needs_data = hint.log_index < self._refused_index
+            needs = self._has_diverged, hint.log_index < self._refused_index
             next_gap = self._find_gap(missing.log_index, last.log_index)
             answers.append(
-                Reject(log.term, hint, missing.log_index, self._has_diverged, needs_data, next_gap)
+                Reject(log.term, hint, missing.log_index, *needs, next_gap, received_index)
             )
         return answers
 

@@ -63,11 +63,15 @@ class Leadership:
         self._size_limits = size_limits
         self._make_snapshot = make_snapshot
         self._quorum_size = (len(contacts.times) + 1) // 2 + 1
-        self._voter_times = dict.fromkeys(contacts.times, now)
+        self._voter_times = {
+            peer: now if peer in votes else max(heard_at, now - limits.PEER_TIMEOUT_S)
+            for peer, heard_at in contacts.times.items()
+        }
         self._disk_time = now
         self._undurable_commits: deque[tuple[int, float]] = deque()
         """(commit index, time) for the commits that this replica's disk still lacks."""
         self._confirmation_deadline = math.inf
+        self._sent_index_at_commit = 0
         for peer in contacts.times:
             self.reset_stream(peer, now)
         for peer, last in votes.items():
@@ -86,10 +90,16 @@ class Leadership:
             self._references[log_index] = Payload(reference, compute_entry_digest(data))
         self._confirmation_deadline = math.inf
 
-    def request_entry(self, now: float) -> None:
-        """Append a no-op unless an entry is proposed within the heartbeat interval."""
-        deadline = now + limits.HEARTBEAT_INTERVAL_S
-        self._confirmation_deadline = min(self._confirmation_deadline, deadline)
+    def request_entry(self, now: float) -> int:
+        """Return the index of an entry that no follower has been sent, and that is sent soon.
+
+        That is a no-op, unless an entry waits or is proposed within the heartbeat interval.
+        """
+        log_index = max(self.next_index, self._log.commit_index + 1)
+        if log_index > self._log.last.log_index:
+            deadline = now + limits.HEARTBEAT_INTERVAL_S
+            self._confirmation_deadline = min(self._confirmation_deadline, deadline)
+        return log_index
 
     def receive_answer(
         self, peer_rank: int, answer: Ack | ShortAck | Reject | SnapshotAck, now: float
@@ -189,7 +199,7 @@ class Leadership:
             return []
         is_short = stream.count_unsent_messages() <= limits.MAX_URGENT_MESSAGE_COUNT
         # A follower that is catching up has short gaps too, and no use for their repair yet.
-        is_urgent = (is_short and self._is_current(stream)) or self._is_needed(peer_rank, now)
+        is_urgent = (is_short and self._is_current(stream)) or self.is_needed(peer_rank, now)
         delivery = Delivery.RELIABLE if is_urgent else Delivery.BULK
         free_bytes = self._size_limits.backlog_bytes - get_backlog_bytes(peer_rank, delivery)
         messages: list[AddressedMessage] = []
@@ -200,6 +210,16 @@ class Leadership:
                 free_bytes -= len(encode_message(repair))
         return messages
 
+    def find_confirmed_index(self) -> int:
+        """Return the newest entry that was sent before a commit, and that a quorum has received."""
+        indexes = [stream.received_index for stream in self.streams.values()]
+        received_index = sorted([self._log.last.log_index, *indexes])[-self._quorum_size]
+        return min(received_index, self._sent_index_at_commit)
+
+    def list_live_ranks(self) -> list[int]:
+        """Return the addressees of a broadcast. Other messages to them share its tags."""
+        return [peer for peer, stream in self.streams.items() if not stream.is_silent]
+
     def has_spare_follower(self) -> bool:
         """Return whether more followers are current than a commit needs."""
         return sum(map(self._is_current, self.streams.values())) >= self._quorum_size
@@ -208,7 +228,7 @@ class Leadership:
         lag = self._log.commit_index - stream.match_index
         return not stream.is_silent and lag <= limits.MAX_LAG_ENTRY_COUNT
 
-    def _is_needed(self, peer_rank: int, now: float) -> bool:
+    def is_needed(self, peer_rank: int, now: float) -> bool:
         """Return whether this follower is among the next that can complete a quorum."""
         ranks = [
             peer
@@ -276,6 +296,9 @@ class Leadership:
         }
         is_long = byte_count > max_bytes + ENTRY_OVERHEAD_BYTES
         delivery = Delivery.RELIABLE if is_long else Delivery.DATAGRAM
+        log_indexes = range(previous.log_index + 1, self.next_index)
+        for peer in peer_ranks if is_long else ():
+            self.streams[peer].record_reliable_entries(log_indexes)
         if previous.term == log.term and all(
             stream.is_synchronized and self.next_index - stream.match_index < MAX_SHORT_FORM_LAG
             for stream in map(self.streams.__getitem__, peer_ranks)
@@ -313,3 +336,4 @@ class Leadership:
         quorum_index = sorted([log.durable_index, *indexes])[-self._quorum_size]
         if quorum_index > log.commit_index and log.get_position(quorum_index).term == log.term:
             log.commit_through(quorum_index)
+            self._sent_index_at_commit = self.next_index - 1

@@ -6,6 +6,7 @@ after each follower has acknowledged a full `Append` of the same term in the sam
 """
 
 from hashlib import blake2s
+from itertools import accumulate, pairwise
 from typing import Annotated, NamedTuple
 
 from msgspec import Meta, Struct
@@ -97,7 +98,8 @@ class Reject(Struct, frozen=True):
     """The sender lacks the entries after `hint`, its last that may match, through `last_index`.
 
     With `needs_data`, it has failed to rebuild one of them from its reference. `next_gap` holds the
-    first and last index of the next entries that it lacks.
+    first and last index of the next entries that it lacks. `received_index` is that of the newest
+    entry in its buffer, or 0 unless it is a voter.
     """
 
     term: int
@@ -106,6 +108,7 @@ class Reject(Struct, frozen=True):
     needs_snapshot: bool
     needs_data: bool = False
     next_gap: tuple[int, int] | None = None
+    received_index: int = 0
 
 
 class SnapshotChunk(Struct, frozen=True):
@@ -200,31 +203,8 @@ _LONG_TYPES: tuple[type[Message], ...] = (
     SnapshotAck,
 )
 _Offset = Annotated[int, Meta(ge=-MAX_INTEGER)]
-_RELATIVE_APPEND_CODEC = build_codec(
-    tuple[int, _Offset, int, _Offset, tuple[tuple[_Offset, Payload], ...]]
-)
-
-
-def _write_append(writer: BitWriter, append: Append) -> None:
-    """Code terms relative to the leader's, and the commit index relative to the previous entry."""
-    term, (previous_term, previous_index) = append.term, append.previous
-    entries = tuple((term - entry_term, payload) for entry_term, payload in append.entries)
-    fields = term, term - previous_term, previous_index, append.commit_index - previous_index
-    _RELATIVE_APPEND_CODEC.write(writer, (*fields, entries))
-
-
-def _read_append(reader: BitReader) -> Append:
-    term, term_offset, previous_index, commit_offset, entries = _RELATIVE_APPEND_CODEC.read(reader)
-    previous = LogPosition(term - term_offset, previous_index)
-    if min(previous.term, commit_index := previous_index + commit_offset) < 0:
-        raise ProtocolError(f"append after {previous} has a negative term or commit index")
-    return Append(term, previous, commit_index, tuple((term - age, item) for age, item in entries))
-
-
-_LONG_CODECS = [
-    BitCodec(_write_append, _read_append) if kind is Append else build_codec(kind)
-    for kind in _LONG_TYPES
-]
+_APPEND_HEADER_CODEC = build_codec(tuple[int, _Offset, int, _Offset, tuple[_Offset, ...]])
+_LONG_CODECS = {kind: build_codec(kind) for kind in _LONG_TYPES if kind is not Append}
 _DIGEST_CODEC = build_codec(int | None)
 _SHORT_ACK_CODEC = BitCodec(
     lambda writer, ack: writer.write_bits(
@@ -242,41 +222,60 @@ def encode_message(message: Message) -> bytes:
         writer.write_bits(message.previous_tag, INDEX_TAG_BITS)
         writer.write_signed(message.commit_offset)
         writer.write_unsigned(len(message.payloads))
-        for _, digest in message.payloads:
-            _DIGEST_CODEC.write(writer, digest)
-        for data, _ in message.payloads[:-1]:
-            writer.write_unsigned(len(data), 7)
-        return writer.to_bytes() + b"".join(data for data, _ in message.payloads)
+        return _join_payloads(writer, message.payloads)
     if isinstance(message, ShortAck):
         writer.write_bits(_SHORT_ACK, _FORM_BITS)
         _SHORT_ACK_CODEC.write(writer, message)
         return writer.to_bytes()
-    kind = _LONG_TYPES.index(type(message))
     writer.write_bits(_LONG_FORM, _FORM_BITS)
-    writer.write_bits(kind, _KIND_BITS)
-    _LONG_CODECS[kind].write(writer, message)
+    writer.write_bits(_LONG_TYPES.index(type(message)), _KIND_BITS)
+    if isinstance(message, Append):
+        return _encode_append(writer, message)
+    _LONG_CODECS[type(message)].write(writer, message)
     return writer.to_bytes()
 
 
-def _decode_short_append(reader: BitReader, payload: bytes) -> ShortAppend:
-    term_tag = reader.read_bits(TERM_TAG_BITS)
-    previous_tag = reader.read_bits(INDEX_TAG_BITS)
+def _encode_append(writer: BitWriter, append: Append) -> bytes:
+    """Code terms relative to the leader's, and the commit index relative to the previous entry."""
+    term, (previous_term, previous_index) = append.term, append.previous
+    ages = tuple(term - entry_term for entry_term, _ in append.entries)
+    fields = term, term - previous_term, previous_index, append.commit_index - previous_index
+    _APPEND_HEADER_CODEC.write(writer, (*fields, ages))
+    return _join_payloads(writer, tuple(payload for _, payload in append.entries))
+
+
+def _decode_append(reader: BitReader) -> Append:
+    term, term_offset, previous_index, commit_offset, ages = _APPEND_HEADER_CODEC.read(reader)
+    previous = LogPosition(term - term_offset, previous_index)
+    if min(previous.term, commit_index := previous_index + commit_offset) < 0:
+        raise ProtocolError(f"append after {previous} has a negative term or commit index")
+    entries = zip((term - age for age in ages), _split_payloads(reader, len(ages)), strict=True)
+    return Append(term, previous, commit_index, tuple(entries))
+
+
+def _decode_short_append(reader: BitReader) -> ShortAppend:
+    tags = reader.read_bits(TERM_TAG_BITS), reader.read_bits(INDEX_TAG_BITS)
     commit_offset = reader.read_signed()
-    entry_count = reader.read_unsigned()
+    return ShortAppend(*tags, commit_offset, _split_payloads(reader, reader.read_unsigned()))
+
+
+def _join_payloads(writer: BitWriter, payloads: tuple[Payload, ...]) -> bytes:
+    """End the message. Each entry starts at a byte, so that a desk can overhear a decision."""
+    for _, digest in payloads:
+        _DIGEST_CODEC.write(writer, digest)
+    for data, _ in payloads[:-1]:
+        writer.write_unsigned(len(data), 7)
+    return writer.to_bytes() + b"".join(data for data, _ in payloads)
+
+
+def _split_payloads(reader: BitReader, entry_count: int) -> tuple[Payload, ...]:
     digests = [_DIGEST_CODEC.read(reader) for _ in range(entry_count)]
     lengths = [reader.read_unsigned(7) for _ in range(entry_count - 1)]
-    offset = len(payload) - reader.remaining_bit_count // 8
-    payloads = []
-    for length in lengths:
-        payloads.append(payload[offset : offset + length])
-        offset += length
-    if offset > len(payload) or (entry_count == 0 and offset < len(payload)):
-        raise ProtocolError(f"append of {len(payload)} bytes does not hold {entry_count} entries")
-    if entry_count:
-        payloads.append(payload[offset:])
-    return ShortAppend(
-        term_tag, previous_tag, commit_offset, tuple(map(Payload, payloads, digests))
-    )
+    data = reader.read_remaining_bytes()
+    if sum(lengths) > len(data) or (data and not entry_count):
+        raise ProtocolError(f"{len(data)} bytes of an append do not hold {entry_count} entries")
+    offsets = [*accumulate(lengths, initial=0), len(data)]
+    return tuple(map(Payload, (data[start:end] for start, end in pairwise(offsets)), digests))
 
 
 def decode_message(payload: bytes) -> Message:
@@ -284,11 +283,13 @@ def decode_message(payload: bytes) -> Message:
     reader = BitReader(payload)
     form = reader.read_bits(_FORM_BITS)
     if form == _SHORT_APPEND:
-        return _decode_short_append(reader, payload)
+        return _decode_short_append(reader)
     if form == _SHORT_ACK:
         codec = _SHORT_ACK_CODEC
     elif (kind := reader.read_bits(_KIND_BITS)) < len(_LONG_TYPES) and form == _LONG_FORM:
-        codec = _LONG_CODECS[kind]
+        if _LONG_TYPES[kind] is Append:
+            return _decode_append(reader)
+        codec = _LONG_CODECS[_LONG_TYPES[kind]]
     else:
         raise ProtocolError(f"unknown consensus message: form {form}, kind {kind}")
     message: Message = read_whole_message(codec, reader)

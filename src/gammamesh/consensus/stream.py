@@ -15,8 +15,8 @@ from gammamesh.consensus.messages import Ack, Append, Payload, Reject, SnapshotA
 from gammamesh.consensus.types import Snapshot
 from gammamesh.model.reading import LogPosition
 
-SNAPSHOT_COST_FACTOR = 1.1
-"""Entries also fill the follower's archive and detection window, so they may cost a little more."""
+SNAPSHOT_COST_FACTOR = 1.5
+"""Entries may cost more than a snapshot: they fill the archive, and outlast a change of leader."""
 
 
 @dataclass
@@ -41,6 +41,8 @@ class FollowerStream:
         self.is_voter = False
         self.held_index = 0
         """The follower has lately reported that it has received the entries through this one."""
+        self.received_index = 0
+        """As a voter of this term, it has received this entry, and perhaps not the earlier ones."""
         self.is_synchronized = self.is_silent = False
         self.last_probe = -1, now
         """The poll id of the last probe that was answered, and when."""
@@ -53,6 +55,8 @@ class FollowerStream:
         """The gap that is being filled, and its first unsent entry."""
         self._data_index = 0
         """The entries through this one are sent whole."""
+        self._reliable_indexes: set[int] = set()
+        """Those of the unacknowledged entries that the radio repeats by itself."""
         self._attempt = 1
         self._transfer: SnapshotTransfer | None = None
         self._snapshot_threshold_bytes: float = size_limits.log_catch_up_bytes
@@ -83,6 +87,11 @@ class FollowerStream:
         self._first_index = self._next_index = max(bound, self.match_index) + 1
         self._last_index, self.busy_at = min(last_index, self._log.last.log_index), now
 
+    def record_reliable_entries(self, log_indexes: range) -> None:
+        """Have the first repair of a gap omit the entries of a reliable broadcast."""
+        unacknowledged = (item for item in self._reliable_indexes if item > self.match_index)
+        self._reliable_indexes = {*unacknowledged, *log_indexes}
+
     def cancel(self) -> None:
         """Send nothing more until the follower reports a gap again."""
         self._first_index, self._next_index, self._last_index = 1, 1, 0
@@ -93,12 +102,15 @@ class FollowerStream:
         self.is_voter |= ack.is_voter
         self.match_index = max(self.match_index, match_index)
         self.held_index = max(self.match_index, match_index + ack.held_count)
+        self.received_index = max(self.received_index, self.held_index * ack.is_voter)
         self.is_synchronized = True
         self._skip_through(match_index)
+        self._next_index = max(self._next_index, self.held_index + 1)
 
     def receive_reject(self, reject: Reject, now: float) -> None:
         """A follower repeats its gap for each append, also while the repair is under way."""
         self.is_synchronized = False
+        self.received_index = max(self.received_index, reject.received_index)
         if reject.hint.log_index < reject.last_index <= self.match_index:
             # A snapshot that replaces a diverged log also drops matching entries that follow it.
             self.match_index = self.held_index = reject.hint.log_index
@@ -136,6 +148,11 @@ class FollowerStream:
             self._choose_snapshot_or_log()
         if self._transfer is not None:
             return self._build_chunk(self._transfer, self._transfer.next_offset or 0)
+        while self._data_index < self._next_index <= self._last_index:
+            if self._next_index not in self._reliable_indexes:
+                break
+            self._reliable_indexes.remove(self._next_index)
+            self._next_index += 1
         if not self.has_unsent_data:
             return None
         log = self._log

@@ -284,3 +284,31 @@ def test_a_saturated_link_is_reported_at_its_rate():
     for _ in range(5):
         network.run_for(10.5)
         assert 195 <= round(first.radio.get_busiest_link_bytes_per_s(network.now)) <= 200
+
+
+def test_a_lost_acknowledgement_does_not_repeat_a_long_message():
+    network = Network()
+    first, second = connect_pair(network)
+    sent_bytes = first.radio.get_sent_bytes(B)
+    network.host.is_link_cut = lambda source, _: source == B
+    network.send(first, B, bytes(200), Priority.CONTROL, reliable=True)
+    network.run_for(1.5)
+    network.host.is_link_cut = None
+    network.send(second, A, b"answer", Priority.CONTROL)
+    network.run_for(10)
+    assert second.messages == [bytes(200)]
+    assert first.radio.get_sent_bytes(B) - sent_bytes < 255
+
+
+@pytest.mark.parametrize(("load_bytes", "min_count", "max_count"), [(10, 23, 25), (130, 5, 8)])
+def test_a_busy_transmitter_rarely_calls_a_dead_replica(load_bytes, min_count, max_count):
+    network = Network()
+    first = network.start_station(A, B, C)
+    network.start_station(B, A)
+    for _ in range(90):
+        first.radio.open_session(C, network.now)
+        network.send(first, B, bytes(load_bytes), Priority.FRESH)
+        network.run_for(1)
+    frames = [frame for time_s, frame in network.frames if time_s > 30]
+    hello_count = sum(HANDSHAKE_KINDS.get(frame[10:16]) == HELLO for frame in frames)
+    assert min_count <= hello_count <= max_count

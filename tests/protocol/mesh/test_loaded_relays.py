@@ -124,7 +124,7 @@ def test_a_saturated_replica_sends_only_its_periodic_ack(monkeypatch):
     region.run_for(60)
     region.isolate([])
     region.run_for(15)
-    monkeypatch.setattr(Radio, "is_saturated", lambda *_: True)
+    monkeypatch.setattr(Radio, "get_sent_bytes", lambda *_: int(200 * region.now))
     address = region.replicas[2].radio.address
     earlier_bytes = region.sent_bytes[address]
     region.run_for(30)

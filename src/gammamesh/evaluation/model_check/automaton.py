@@ -38,6 +38,7 @@ IGNORED_ATTRIBUTES = frozenset(
     | {"confirmed_write_count", "_retry_count", "_leader_commit_index"}  # Counters for timers.
     | {"_undurable_commits"}  # Empty, because writes are durable at once.
     | {"confirmed_round", "is_caught_up", "log_gap"}  # Outputs.
+    | {"received_index", "_sent_index_at_commit"}  # Inputs of `confirmed_round` alone.
     | {"next_index", "_next_index", "_first_index", "_last_index", "_attempt"}  # Flow control.
     | {
         "is_synchronized",
@@ -45,6 +46,7 @@ IGNORED_ATTRIBUTES = frozenset(
         "_references",
         "held_index",
         "_data_index",
+        "_reliable_indexes",
         "_refused_index",
         "last_probe",
     }

@@ -1,17 +1,24 @@
 """Full-size scenarios in which fusion nodes or desks fail."""
 
 import itertools
+import math
 from random import Random
 from typing import Literal
 
 from gammamesh.evaluation.simulation import measurements as measure
+from gammamesh.evaluation.simulation.cluster import Cluster
 from gammamesh.evaluation.simulation.faults import corrupt_image
 from gammamesh.evaluation.simulation.liveness import check_archives, list_archive_gaps
 from gammamesh.evaluation.simulation.measurements import Samples, start_cluster
+from gammamesh.evaluation.simulation.node_process import NodeProcess
 from gammamesh.model.address import is_detector
 from gammamesh.model.decision import Reason, Verdict
+from gammamesh.region.log.repair import SCRUB_INTERVAL_S
 
 STRONG_SOURCE_CPS = 20.0
+REPAIR_TIMEOUT_S = 7200
+SCRUB_PASS_S = 6 * SCRUB_INTERVAL_S
+"""Covers every segment of a log of 20 minutes."""
 
 
 def run_steady_state(seed: int, loss_fraction: float, spread_nodes: bool = False) -> Samples:
@@ -136,15 +143,31 @@ def run_node_return(
     others = measure.list_reading_delays_s(
         cluster, cluster.detectors.plans, start_s + 15, cluster.time_s - 15
     )
-    repair_s = measure.measure_time_until(
-        cluster, lambda: not any(list_archive_gaps(cluster)), 7200
-    )
+    repair_s = measure_repair_s(cluster, node, SCRUB_PASS_S * (disk == "corrupt"))
     check_archives(cluster)
     return {
         "caught_up_s": [caught_up_s],
         "archive_repaired_after_s": [repair_s],
         "reading_commit_meanwhile_s": others,
     }
+
+
+def measure_repair_s(cluster: Cluster, node: NodeProcess, scrub_s: float) -> float:
+    """Return the time until the archives are complete, and then stay so for `scrub_s`.
+
+    A node learns of a damaged page only when it reads that page.
+    """
+
+    def is_complete() -> bool:
+        is_caught_up = node.replica is not None and node.replica.is_caught_up
+        return is_caught_up and not any(list_archive_gaps(cluster))
+
+    start_s = cluster.time_s
+    while cluster.run_until(is_complete, start_s + REPAIR_TIMEOUT_S - cluster.time_s):
+        repair_s = cluster.time_s - start_s
+        if not cluster.run_until(lambda: not is_complete(), scrub_s):
+            return repair_s
+    return math.inf
 
 
 def run_power_loss(seed: int) -> Samples:

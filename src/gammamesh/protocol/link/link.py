@@ -67,6 +67,8 @@ ACK_DELAY_S = 1.2
 """Longer than the one-second period of most reverse traffic, which carries acks cheaply."""
 LONG_MESSAGE_BYTES = 150
 """A needless retransmission of this much would delay all else, so its ack does not wait."""
+ACK_REPEAT_S, MIN_REPEATED_ACK_BYTES = 3.0, 80
+"""The ack of such a segment also rides in later frames, since its loss would repeat the data."""
 ACK_REQUEST_INTERVAL_S = 0.7
 ROUND_TRIP_S = 0.25
 """Two propagation delays of at most 50 ms, and slack for scheduling."""
@@ -117,6 +119,7 @@ class Link:
         "_waiting",
         "_welcome_offer",
         "ack_due_at",
+        "ack_repeated_until",
         "ack_request_at",
         "audience",
         "audience_key",
@@ -183,6 +186,7 @@ class Link:
         self._is_confirmed = False
         """Whether the peer has sent a pairwise section, and so has adopted this session."""
         self.ack_due_at = self.ack_request_at = self._stalled_since = INFINITY
+        self.ack_repeated_until = INFINITY
         self._received_counter = self._received_mask = 0
         self._multicast_floor = self._offer_counter = 0
         self._in_flight: list[tuple[int, float, list[Chunk]]] = []
@@ -206,7 +210,7 @@ class Link:
             return -INFINITY
         if self.keys is None:
             return self.handshake.hello_allowed_at if self.is_hello_requested else INFINITY
-        deadline = min(self.ack_due_at, self.ack_request_at)
+        deadline = min(self.ack_due_at, self.ack_request_at, self.ack_repeated_until)
         return min(deadline, self._get_retransmission_time()) if self._in_flight else deadline
 
     def is_waiting_for_ack(self) -> bool:
@@ -217,6 +221,8 @@ class Link:
 
         A replica of the own region sends every second, so for it one timeout is enough.
         """
+        if now >= self.ack_repeated_until:
+            self.ack_repeated_until = INFINITY
         if self._in_flight and now >= self._get_retransmission_time():
             _, finished_at, segments = self._in_flight.pop(0)
             self._stalled_since = min(self._stalled_since, finished_at)
@@ -395,6 +401,8 @@ class Link:
                 is_urgent = descriptor >> PRIORITY_SHIFT & 3 in URGENT_PRIORITIES
                 can_wait = is_next and not (is_urgent and len(data) >= LONG_MESSAGE_BYTES)
                 self.ack_due_at = min(self.ack_due_at, now + ACK_DELAY_S * can_wait)
+                if len(data) >= MIN_REPEATED_ACK_BYTES:
+                    self.ack_repeated_until = now + ACK_REPEAT_S
             elif descriptor in (FRAGMENT, LAST_FRAGMENT):
                 self._get_reassembler().add_fragment(counter, descriptor, data, messages)
             elif descriptor in (ACK + position, ACK_REQUEST) and len(data) == ACK_DATA.size:

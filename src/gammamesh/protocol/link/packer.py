@@ -22,6 +22,8 @@ INFINITY = math.inf
 MIN_SEGMENT_BYTES = 24
 MAX_FRAGMENT_DISTANCE = 255
 KEEPALIVE_S = 0.3
+MAX_UNYIELDING_BYTES = 16
+"""A vote or an acknowledgement of an entry has at most this size."""
 
 
 class FramePacker(FrameContents):
@@ -29,7 +31,7 @@ class FramePacker(FrameContents):
 
     With `can_overrun`, so does a message that cannot be cut, if it is the frame's first.
     `filling_links` are those of a long message in the frame. Messages to any of `yielding_links`
-    are left out, and so are the later ones to any of their addressees.
+    are left out unless they are short, and so are all later ones to any of their addressees.
     """
 
     __slots__ = (
@@ -62,11 +64,13 @@ class FramePacker(FrameContents):
     def add_items(self, priority: int) -> None:
         """Add queued messages in order. One that does not fit closes the frame."""
         items, index, first_link = self._queue.items[priority], 0, None
-        yielding_links = set(self.yielding_links)
+        yielding_links, skipped_links = set(self.yielding_links), set[Link]()
         while index < len(items) and not self.is_closed:
             item = items[index]
-            if not yielding_links.isdisjoint(item.links):
+            is_short = len(item.data) <= MAX_UNYIELDING_BYTES
+            if not (skipped_links if is_short else yielding_links).isdisjoint(item.links):
                 yielding_links.update(item.links)
+                skipped_links.update(item.links)
                 index += 1
                 continue
             if len(item.links) > 1 and self._separate_unready_links(priority, index):
@@ -174,7 +178,7 @@ class FramePacker(FrameContents):
         """An acknowledgement joins a section that its peer is in, or else waits for one a while."""
         links: Links = (link,)
         if now < link.ack_request_at:
-            if link.ack_due_at == INFINITY:
+            if link.ack_due_at == link.ack_repeated_until == INFINITY:
                 return
             if not link.needs_pairwise_ack:
                 shared = (key for key in self.sections if link in key[: MAX_ACK_POSITION + 1])

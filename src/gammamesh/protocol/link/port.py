@@ -278,6 +278,10 @@ class Radio:
         """Return when the frame now on the transmitter for `peer` ends; it may be in the past."""
         return self._get_transmitter(peer).busy_until
 
+    def get_sent_bytes(self, peer: int) -> int:
+        """Return the size of all frames that the transmitter for `peer` has started."""
+        return self._get_transmitter(peer).sent_bytes
+
     def get_last_heard(self, peer: int) -> float:
         """Return when the last authentic frame from `peer` arrived, or -inf."""
         link = self._links.get(peer)

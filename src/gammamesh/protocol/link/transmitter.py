@@ -47,6 +47,11 @@ BUSY_NEIGHBOR_INTERVAL_S = 3.0
 FREE_HELLO_COUNT = 2
 HELLO_RETRY_INTERVAL_S = 3.0
 """Between a node's further HELLOs to all silent peers together, other than its own replicas."""
+LOADED_FRACTION, LOADED_HELLO_RETRY_INTERVAL_S, FREE_REPLICA_HELLO_COUNT = 0.6, 9.0, 5
+"""The interval on a transmitter that is this busy, where it also covers the own replicas.
+
+A peer that starts, or that has lost its links, has an idle transmitter and sends HELLO itself.
+"""
 
 Transmission = tuple[float, Sequence[int], bytes]
 """(end time, addressees, frame)."""
@@ -91,7 +96,9 @@ class Transmitter:
         "_filling_links",
         "_has_deferred_data",
         "_hello_retry_at",
+        "_is_loaded",
         "_links",
+        "_load_mark",
         "_neighbor_served_at",
         "_neighbor_tags",
         "_nonce_source",
@@ -121,7 +128,9 @@ class Transmitter:
         self.keepalive_links: list[Link] = []
         self._neighbor_served_at = -INFINITY
         self.sent_bytes = self._counter = 0
-        self._has_deferred_data = self._was_urgent = False
+        self._has_deferred_data = self._was_urgent = self._is_loaded = False
+        self._load_mark = -INFINITY, 0
+        """The time and `sent_bytes` when `_is_loaded` was last measured."""
         self._filling_links: Links = ()
         self._address = address
         self._bytes_per_s = bytes_per_s
@@ -251,12 +260,23 @@ class Transmitter:
         return min(starts + self._reservations, default=INFINITY)
 
     def _is_rate_limited(self, link: Link) -> bool:
-        return (
-            link.handshake.unanswered_count >= FREE_HELLO_COUNT
-            and not link.is_own_replica
-            and is_replica(self._address)
-            and not link.handshake.pending_welcome
-        )
+        if not is_replica(self._address) or link.handshake.pending_welcome:
+            return False
+        if link.is_own_replica:
+            return self._is_loaded and link.handshake.unanswered_count >= FREE_REPLICA_HELLO_COUNT
+        return link.handshake.unanswered_count >= FREE_HELLO_COUNT
+
+    def _record_hello(self, link: Link, now: float) -> None:
+        marked_at, marked_bytes = self._load_mark
+        if now >= marked_at + HELLO_RETRY_INTERVAL_S:
+            bytes_per_s = (self.sent_bytes - marked_bytes) / (now - marked_at)
+            self._is_loaded = bytes_per_s > LOADED_FRACTION * self._bytes_per_s
+            self._load_mark = now, self.sent_bytes
+        if self._is_rate_limited(link):
+            interval_s = (
+                LOADED_HELLO_RETRY_INTERVAL_S if self._is_loaded else HELLO_RETRY_INTERVAL_S
+            )
+            self._hello_retry_at = now + interval_s
 
     def _take_handshake(self, is_busy: bool, now: float) -> Transmission | None:
         """Start a WELCOME, a HELLO, or a frame that an offer or its acknowledgement needs."""
@@ -280,8 +300,7 @@ class Transmitter:
             frame = link.take_welcome(self._counter + 1, now)
             self._advance_counter()
         elif link.keys is None:
-            if self._is_rate_limited(link):
-                self._hello_retry_at = now + HELLO_RETRY_INTERVAL_S
+            self._record_hello(link, now)
             frame = link.build_hello(now)
         else:
             packer = self._start_frame(MAX_FRAME_BYTES)

@@ -47,6 +47,9 @@ class AckQueue:
     def list_proven_slots(self) -> list[int]:
         return [slot for slot, (slot_ack, _) in self.entries.items() if slot_ack.proof]
 
+    def list_requested_slots(self) -> list[int]:
+        return [slot for slot, (slot_ack, _) in self.entries.items() if slot_ack.requests]
+
     def restore_entries(self, slots: Collection[int], now: float) -> None:
         """Hold the entries of `slots` again that have just been sent, since their ACK was lost."""
         for slot in self._sent.keys() & slots:

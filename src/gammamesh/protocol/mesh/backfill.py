@@ -6,7 +6,7 @@ still has to replicate, so it pulls at the rate that it can commit. See journal/
 
 import math
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
 
 from gammamesh.model.intervals import Interval, count_members, subtract_intervals
@@ -79,6 +79,13 @@ class BackfillScheduler:
     def await_first_run(self, slot: int, now: float) -> None:
         self._slots[slot].first_run_due_at = now + FIRST_RUN_TIMEOUT_S
 
+    def defer_timeouts(self, slots: Iterable[int], now: float) -> None:
+        """Note that the requests of `slots` have not been transmitted yet."""
+        for state in map(self._slots.__getitem__, slots):
+            if state.unanswered_since < math.inf:
+                state.unanswered_since = now
+                state.timeout_at = max(state.timeout_at, now + MIN_TIMEOUT_S)
+
     def record_run(self, slot: int, first_s: int, last_s: int, now: float) -> None:
         self._slots[slot].first_run_due_at = -math.inf
         self.record_answer(slot, first_s, last_s, now)
@@ -114,7 +121,9 @@ class BackfillScheduler:
                 received = [interval for interval, expiry in state.received if now < expiry]
                 intervals = subtract_intervals(intervals, received)
                 recent_intervals = subtract_intervals(intervals, [(-1, time_s - RECENT_S)])
-                if runs := select_runs(recent_intervals or intervals):
+                if runs := select_runs(intervals):
+                    if recent_intervals and runs[-1][1] < intervals[-1][1]:
+                        runs = select_runs(recent_intervals)
                     candidates.append((not recent_intervals, runs, slot, link))
         requests, waiting_s = {}, math.inf
         for is_old, runs, slot, link in sorted(candidates):

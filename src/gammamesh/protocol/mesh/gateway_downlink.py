@@ -38,8 +38,14 @@ RIDE_WAIT_S = 0.4
 MAX_ACK_BYTES = 160
 """With the intervals, it leaves the replica air time for consensus while a whole region starts."""
 MAX_SATURATED_ACK_BYTES = 110
-"""A replica whose radio is saturated sends entries only once a period. Proofs can wait."""
-SATURATION_DURATION_S, URGENT_DURATION_S = 10.0, 3.0
+LOAD_FRACTION, SATURATED_DEBT_S, MAX_DEBT_S = 0.86, 2.0, 3.5
+"""Between the periodic ACKs, entries take only what all traffic leaves of this share of the radio.
+
+The *debt* is the time that the transmitter has to idle for its load to return to the share.
+"""
+URGENT_DURATION_S = 3.0
+STALLED_COMMIT_S = 2.0
+"""After this long without a commit the radio counts as saturated, so that no vote waits."""
 MAX_ACK_DELAY_S, MAX_LATE_ACK_BYTES = 0.3, 90
 """An ACK that other traffic has delayed this long goes before it, with at most this size."""
 REQUEST_DELAY_S = 2
@@ -110,6 +116,7 @@ class GatewayDownlink:
         self.authenticator = authenticator
         self.backfill = BackfillScheduler(now)
         self.queue = AckQueue()
+        self.committed_at = math.inf
         self.shared_rank_mask = -1
         """A bit for each replica that all children send to."""
         self._links = links
@@ -119,7 +126,9 @@ class GatewayDownlink:
         self._queued_term = -1
         self._has_news = False
         self._sent_at = self._periodic_at = -math.inf
-        self._urgent_until = self._saturated_until = -math.inf
+        self._urgent_until = self._repaid_at = -math.inf
+        self._load_mark = now, 0
+        """When `_repaid_at` was last updated, and the transmitter's byte count then."""
         self._ready_at = self._due_at = self._requested_at = math.inf
 
     def update_shared_ranks(self) -> None:
@@ -151,14 +160,13 @@ class GatewayDownlink:
 
     def repeat_proof(self, link: HeadLink, slot: int, now: float) -> None:
         """Answer a detector whose proof is overdue, unless the load is the likely cause."""
-        if link.is_child and not self._is_saturated(now):
+        if link.is_child and self._measure_debt_s(now) < SATURATED_DEBT_S:
             link.ack_schedule.record_lost_proof(slot, now)
             self.schedule_entries(now)
 
     def schedule_remainder(self, now: float) -> None:
         """Send the entries that are already queued."""
-        interval_s = ACK_PERIOD_S if self._is_saturated(now) else MIN_ENTRY_INTERVAL_S
-        self.schedule_nacks(max(self._sent_at + interval_s, now))
+        self.schedule_nacks(now + self._measure_debt_s(now))
 
     def schedule_nacks(self, now: float) -> None:
         ready_at = max(self._sent_at + MIN_ENTRY_INTERVAL_S, now)
@@ -178,10 +186,16 @@ class GatewayDownlink:
                 peer, self._fill_late_frame, Priority.CONTROL, due_at + MAX_ACK_DELAY_S
             )
 
-    def _is_saturated(self, now: float) -> bool:
-        if self._radio.is_saturated(now):
-            self._saturated_until = now + SATURATION_DURATION_S
-        return self._urgent_until < now < self._saturated_until
+    def _measure_debt_s(self, now: float) -> float:
+        """Return the debt, or 0 while entries are urgent."""
+        marked_at, marked_bytes = self._load_mark
+        self._load_mark = now, self._radio.get_sent_bytes(next(iter(self._links)))
+        air_s = (self._load_mark[1] - marked_bytes) / (LOAD_FRACTION * self._radio.bytes_per_s)
+        self._repaid_at = min(max(self._repaid_at, marked_at) + air_s, now + MAX_DEBT_S)
+        if now <= self._urgent_until:
+            return 0.0
+        is_stalled = now > self.committed_at + STALLED_COMMIT_S
+        return max(self._repaid_at - now, SATURATED_DEBT_S * is_stalled)
 
     def _schedule_frame(self, ready_at: float, due_at: float) -> None:
         self._ready_at, self._due_at = min(self._ready_at, ready_at), min(self._due_at, due_at)
@@ -210,9 +224,10 @@ class GatewayDownlink:
         if self.state.commit.term >= self._queued_term and (is_periodic or self._has_news):
             self._queue_entries(children, header, self.state, is_periodic, now)
         held = self.queue.entries.keys()
-        if self._is_saturated(now):
+        if (debt_s := self._measure_debt_s(now)) >= SATURATED_DEBT_S:
             max_size = min(max_size, MAX_SATURATED_ACK_BYTES)
-            held = held if is_periodic else {}.keys()
+        if debt_s > RIDE_WAIT_S and not is_periodic:
+            held = {}.keys()
         addressed = [
             link
             for link in links
@@ -303,6 +318,7 @@ class GatewayDownlink:
             self._list_missing(link.peer, slots, time_s, now) for link, slots in rosters.items()
         ]
         self.backfill.add_credit(state.pending_count, slot_count, state.is_serving, now)
+        self.backfill.defer_timeouts(self.queue.list_requested_slots(), now)
         requests = self.backfill.plan_requests(missing, time_s, now)
         for slot in nonces | requests:
             holes = ledger.get_holes(slot)

@@ -60,6 +60,8 @@ class ClockExchange:
         clock: ReplicaClock,
         read_clock: Callable[[float], float],
     ) -> None:
+        self.retry_deadline = math.inf
+        """When `poll` next has to repeat an unanswered request."""
         self._own_rank = own_rank
         self._peer_addresses = peer_addresses
         self._radio = radio
@@ -103,6 +105,7 @@ class ClockExchange:
 
     def poll(self, leader_rank: int | None, now: float) -> None:
         clock, lacks_time = self._clock, self._clock.offset_s is None
+        self.retry_deadline = math.inf
         for rank, address in self._peer_addresses.items():
             interval_s = clock.drift.get_sample_interval_s(rank)
             if lacks_time and leader_rank in (rank, self._own_rank):
@@ -116,6 +119,8 @@ class ClockExchange:
                 is_unsettled = interval_s <= MIN_SAMPLE_INTERVAL_S or due_at == -math.inf
                 self._is_urgent |= is_unsettled and leader_rank is not None
                 self._request_frame(rank, self._is_urgent, now)
+            elif self._sampled_at[rank] < self._requested_at[rank] and now < due_at:
+                self.retry_deadline = min(self.retry_deadline, due_at)
 
     def _request_frame(self, rank: int, is_urgent: bool, now: float) -> None:
         wait_s = URGENT_RIDE_WAIT_S if is_urgent else RIDE_WAIT_S

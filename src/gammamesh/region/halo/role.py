@@ -57,7 +57,8 @@ class HaloRole:
         rank = min(ranks, default=raft.rank)
         if rank != self._get_default_rank() and now >= self._named_at + NOTICE_INTERVAL_S:
             self._named_rank, self._named_term, self._named_at = rank, raft.term, now
-            if peers := list(filter(self._radio.has_session, self._peer_addresses.values())):
+            addresses = map(self._peer_addresses.__getitem__, leadership.list_live_ranks())
+            if peers := list(filter(self._radio.has_session, addresses)):
                 self._radio.multicast(
                     peers, messages.HALO_ROLE + bytes([rank]), Priority.CONTROL, now
                 )

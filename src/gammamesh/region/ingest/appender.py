@@ -62,6 +62,7 @@ class _ScoredEntry(NamedTuple):
     term: int
     byte_count: float
     readings: PackedReadings
+    is_blocking: bool
 
 
 class Appender:
@@ -81,12 +82,13 @@ class Appender:
         scorer: ScoringQueue,
         budget: ReadingBudget,
         reporter: DeskReporter,
+        references: ReferenceSender,
     ) -> None:
         self.tail: ReceivedRangeIndex | None = None
         self.first_scored_position = LOG_START
         self.is_paused = False
         """Whether readings stay out of the log, so that a follower can reach its end."""
-        self.references = ReferenceSender(peer_addresses, radio, raft)
+        self.references = references
         self._region = layout.region
         self._split_count = self._logged_split_count = len(layout.earlier_bounds_m)
         self._peer_addresses = peer_addresses
@@ -205,15 +207,21 @@ class Appender:
             self._propose_decisions(tail, now)
             if not self.can_append(tail, now):
                 return
-        # Desks and detectors wait for a term's first entry, so it needs no request for counts.
-        self.references.are_heads_shared &= self.first_scored_position.term == self._term
+        # Desks and detectors wait for a term's first entry, so it is short and whole.
+        is_first = self.first_scored_position.term != self._term
+        self.references.are_heads_shared &= not is_first
         fresh_fraction = (
             REFERENCE_LINK_FRACTION if self.references.are_heads_shared else FRESH_LINK_FRACTION
         )
-        readings = tail.select_awaited(budget.take_fresh(time_s, fresh_fraction))
+        if is_first:
+            fresh = budget.pending.take_fresh(time_s, budget.detector_count)
+        else:
+            fresh = budget.take_fresh(time_s, fresh_fraction)
+        readings = tail.select_awaited(fresh)
         fresh_count = readings.shape[1]
         if (
             budget.pending.has_backfill
+            and not is_first
             and unapplied_fraction <= BACKFILL_UNAPPLIED_LINK_FRACTION
             and now < self._behind_since + MAX_BACKFILL_LAG_S
         ):
@@ -247,6 +255,11 @@ class Appender:
     def mark_applied(self, entry: Entry) -> bool:
         """Return whether the engine has already scored the committed `entry`."""
         return self._unapplied.pop(entry.log_index, None) is not None
+
+    def find_blocking_index(self) -> int | None:
+        """Return the index of the first unapplied decision, lag or time correction, if any."""
+        indexes = (key for key, entry in self._unapplied.items() if entry.is_blocking)
+        return next(indexes, None)
 
     def discard_unapplied(self) -> None:
         """Call when the engine is rebuilt from the applied state."""
@@ -382,4 +395,6 @@ class Appender:
         cost_bytes = estimate_cost_bytes(data, reference)
         if is_decision_entry(data):
             cost_bytes = min(cost_bytes, self._budget.link_bytes_per_s)
-        self._unapplied[log_index] = _ScoredEntry(term, cost_bytes, readings)
+        self._unapplied[log_index] = _ScoredEntry(
+            term, cost_bytes, readings, bool(data) and not is_reading_entry(data)
+        )

@@ -10,6 +10,7 @@ from dataclasses import dataclass, field
 
 import numpy as np
 
+from gammamesh.consensus.leader import Leadership
 from gammamesh.consensus.limits import MAX_BUFFERED_ENTRY_COUNT
 from gammamesh.consensus.messages import expand_index_tag, get_index_tag
 from gammamesh.consensus.node import RaftNode
@@ -34,13 +35,14 @@ from gammamesh.protocol.link.port import FRAME_OVERHEAD_BYTES, Priority, Radio
 from gammamesh.region import messages
 from gammamesh.region.ingest.pending import PendingReadings
 from gammamesh.region.log.entries import is_reading_entry
+from gammamesh.region.log.raft_radio import IDLE_S, CatchUpPacer
 from gammamesh.region.log.received_ranges import EntryKeys, ReceivedRangeIndex
 from gammamesh.region.log.tail import LogTail
 
 MAX_DATAGRAM_BYTES = 200
 MIN_KEPT_ENTRY_COUNT = 64
 CATCH_UP_LAG_COUNT = 6
-"""A request this far behind the commit says nothing about new entries, which precede its reply."""
+"""A request this far behind the commit says nothing about new entries, and is for a catch-up."""
 DIGEST_BYTES, MIN_SAVED_BYTES = 7, 8
 MAX_REQUESTED_SHARE, SHARE_DECAY = 0.7, 1 / 8
 """Entries carry their counts while the followers together request more than this share of them.
@@ -54,7 +56,7 @@ PARITY_RISE_BYTES, PARITY_FALL_BYTES, MIN_PARITY_BYTES = 2.0, 0.6, 10
 
 Less than the minimum would not replace one relay's counts, and is not sent.
 """
-NEEDED_PARITY_FALL_BYTES = 0.1
+NEEDED_PARITY_RISE_BYTES, NEEDED_PARITY_FALL_BYTES = 6.0, 0.3
 """Without a spare follower, each request delays a commit by a round trip, so 1 in 20 causes one."""
 COMMIT_WAIT_S, REPLY_DELAY_S = 0.1, 0.9
 """If another follower commits the entry this soon, the reply waits for the next entry's frame."""
@@ -64,6 +66,8 @@ REQUEST_INTERVALS_S = (1.3, 1.3, 1.3, 2.6, 5.0, 8.0)
 
 After the last, or if the leader lacks the counts, the follower has it send the whole entry.
 """
+CATCH_UP_REQUEST_COUNT = 3
+"""A follower that is catching up counts no further ones, since their replies wait for a turn."""
 MAX_PENDING_REQUEST_COUNT = 6
 MAX_SILENCE_S = 0.3
 """A request is repeated only if the leader has been heard since this long before its deadline."""
@@ -79,12 +83,15 @@ def estimate_cost_bytes(data: bytes, reference: bytes | None) -> float:
 class ReferenceSender:
     """The leader's half. It uses references unless the followers lack most of the counts."""
 
-    def __init__(self, peer_addresses: dict[int, int], radio: Radio, raft: RaftNode) -> None:
+    def __init__(
+        self, peer_addresses: dict[int, int], radio: Radio, raft: RaftNode, pacer: CatchUpPacer
+    ) -> None:
         self.are_heads_shared = False
         """Whether the followers hear the detectors that this replica hears."""
         self._peer_addresses = peer_addresses
         self._radio = radio
         self._raft = raft
+        self._pacer = pacer
         self._readings: dict[int, PackedReadings] = {}
         """By log index, for the references that a follower may still have to rebuild."""
         self._replies: dict[tuple[int, int], bytes] = {}
@@ -127,15 +134,15 @@ class ReferenceSender:
 
     def receive_request(self, rank: int, payload: bytes, now: float) -> None:
         index_tag, flags = decode_request(payload)
-        if not self._raft.is_leader:
+        if (leadership := self._raft.leadership) is None:
             return
         log_index = expand_index_tag(index_tag, self._raft.last_position.log_index)
         if (replied_at := self._replied_at.get((rank, log_index))) is None:
             if not self._is_for_catch_up(log_index):
                 self._requested_share += SHARE_DECAY * flags.sum() / max(len(flags), 1)
-                self._parity_bytes = min(
-                    self._parity_bytes + PARITY_RISE_BYTES, parity.MAX_PARITY_BYTES
-                )
+                has_spare = leadership.has_spare_follower()
+                rise_bytes = PARITY_RISE_BYTES if has_spare else NEEDED_PARITY_RISE_BYTES
+                self._parity_bytes = min(self._parity_bytes + rise_bytes, parity.MAX_PARITY_BYTES)
         elif now - self._radio.get_frame_transit_s() < replied_at:
             return  # The request left before the reply arrived.
         counts = sort_readings(self._readings.get(log_index, NO_READINGS))[1]
@@ -145,23 +152,43 @@ class ReferenceSender:
         self.deadline = min(self.deadline, now + COMMIT_WAIT_S)
 
     def send_replies(self, now: float) -> None:
-        """Call at `deadline`. They go to all followers, so that they share the entry's tags."""
-        radio, replies = self._radio, self._replies
-        self._replies, self.deadline = {}, math.inf
-        for (rank, log_index), reply in replies.items():
-            peer = self._peer_addresses[rank]
-            priority = Priority.FRESH if self._is_for_catch_up(log_index) else Priority.CONTROL
-            delay_s = 0.0 if log_index > self._raft.log.commit_index else REPLY_DELAY_S
-            if len(reply) > MAX_DATAGRAM_BYTES:
-                radio.send(peer, reply, priority, now, reliable=True)
-            else:
-                peers = list(filter(radio.has_session, self._peer_addresses.values()))
-                radio.multicast(peers, reply, priority, now, delay_s=delay_s)
-            byte_count = radio.get_transmitter_backlog_bytes(peer, priority)
-            start_at = max(radio.get_busy_until(peer), now + delay_s)
-            frame_s = (byte_count + FRAME_OVERHEAD_BYTES) / radio.bytes_per_s
-            if log_index in self._readings:
-                self._replied_at[rank, log_index] = start_at + frame_s
+        """Call at `deadline`. Those of a catch-up wait for their turn, and share a frame."""
+        self.deadline, leadership = math.inf, self._raft.leadership
+        if leadership is None:
+            self._replies.clear()
+            return
+        paced_bytes = 0
+        for rank, log_index in sorted(self._replies):
+            if self._is_for_catch_up(log_index) and not leadership.is_needed(rank, now):
+                due_at = self._pacer.get_due_time(self._peer_addresses[rank])
+                byte_count = paced_bytes + len(self._replies[rank, log_index])
+                if now < due_at or (paced_bytes and byte_count > MAX_DATAGRAM_BYTES):
+                    self.deadline = min(max(due_at, now + IDLE_S), now + REPLY_DELAY_S)
+                    continue
+                paced_bytes = byte_count
+            self._send_reply(leadership, rank, log_index, now)
+        if paced_bytes:
+            self._pacer.sent_at = now
+
+    def _send_reply(self, leadership: Leadership, rank: int, log_index: int, now: float) -> None:
+        """One for a recent entry goes to all followers, so that it shares the next entry's tags."""
+        radio, peer = self._radio, self._peer_addresses[rank]
+        reply = self._replies.pop((rank, log_index))
+        is_for_catch_up = self._is_for_catch_up(log_index)
+        priority = Priority.FRESH if is_for_catch_up else Priority.CONTROL
+        can_wait = not is_for_catch_up and log_index <= self._raft.log.commit_index
+        delay_s = REPLY_DELAY_S * can_wait
+        if is_for_catch_up or len(reply) > MAX_DATAGRAM_BYTES:
+            radio.send(peer, reply, priority, now, reliable=len(reply) > MAX_DATAGRAM_BYTES)
+        else:
+            addresses = map(self._peer_addresses.__getitem__, {rank, *leadership.list_live_ranks()})
+            peers = list(filter(radio.has_session, addresses))
+            radio.multicast(peers, reply, priority, now, delay_s=delay_s)
+        byte_count = radio.get_transmitter_backlog_bytes(peer, priority)
+        start_at = max(radio.get_busy_until(peer), now + delay_s)
+        frame_s = (byte_count + FRAME_OVERHEAD_BYTES) / radio.bytes_per_s
+        if log_index in self._readings:
+            self._replied_at[rank, log_index] = start_at + frame_s
 
     def _is_for_catch_up(self, log_index: int) -> bool:
         return log_index < self._raft.log.commit_index - CATCH_UP_LAG_COUNT
@@ -309,5 +336,6 @@ class EntryRebuilder:
         self._radio.send(leader, messages.COUNT_REQUEST + request, Priority.CONTROL, now)
         reply_s = len(keys) / self._radio.bytes_per_s  # It takes about a byte for each count.
         reference.request_deadline = now + reply_s + REQUEST_INTERVALS_S[reference.request_count]
-        reference.request_count += 1
+        if self.raft.is_caught_up or reference.request_count < CATCH_UP_REQUEST_COUNT:
+            reference.request_count += 1
         return reference.request_deadline

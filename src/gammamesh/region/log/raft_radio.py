@@ -16,21 +16,38 @@ IDLE_S, MAX_BULK_INTERVAL_S = 0.03, 2.5
 It takes a whole frame. At a bulk priority the radio would cut it, and halve its rate.
 """
 MAX_UNCOMMITTED_COUNT, CONGESTED_BULK_INTERVAL_S = 3, 6.0
-"""While more entries await their commit, it starts only this often, so that reads are confirmed."""
+"""While more entries or a decision await their commit, it starts only this often."""
 ROUND_OFFSETS_S = (0.95, 1.45)
 """After an entry, bulk frames end when the next one or its answer is due, and when that is late."""
+
+
+class CatchUpPacer:
+    """Gives the entries, snapshot chunks and counts of a catch-up their turns on the radio."""
+
+    def __init__(self, raft: RaftNode, radio: Radio) -> None:
+        self.sent_at = -math.inf
+        self.has_uncommitted_decision = False
+        self._raft = raft
+        self._radio = radio
+
+    def get_due_time(self, peer: int) -> float:
+        log, free_at = self._raft.log, self._radio.get_busy_until(peer)
+        is_congested = log.last.log_index - log.commit_index > MAX_UNCOMMITTED_COUNT
+        if is_congested or self.has_uncommitted_decision:
+            return max(self.sent_at + CONGESTED_BULK_INTERVAL_S, free_at)
+        return max(min(self.sent_at + MAX_BULK_INTERVAL_S, free_at + IDLE_S), free_at)
 
 
 class RaftRadio:
     """`addresses` are indexed by rank."""
 
     def __init__(self, raft: RaftNode, radio: Radio, addresses: Sequence[int]) -> None:
+        self.pacer = CatchUpPacer(raft, radio)
         self._raft = raft
         self._radio = radio
         self._addresses = addresses
         self._peers = [address for address in addresses if address != radio.address]
         self._reserved_position = raft.last_position
-        self._bulk_sent_at = -math.inf
 
     def get_deadline(self, now: float) -> float:
         """Return when the messages that wait for a busy transmitter can be sent."""
@@ -58,27 +75,22 @@ class RaftRadio:
             payload = (messages.OVERHEARD_RAFT if desks else messages.RAFT) + payload
             radio.multicast(peers + desks, payload, Priority.CONTROL, now, reliable=is_reliable)
             if delivery is Delivery.BULK:
-                self._bulk_sent_at = now
+                self.pacer.sent_at = now
                 continue
             if not raft.is_leader:
                 radio.request_frame(peers[0], _close_frame, Priority.CONTROL, now)
-            if raft.last_position != self._reserved_position:
-                self._reserved_position, has_new_entry = raft.last_position, True
+            has_new_entry |= raft.last_position != self._reserved_position
+            if raft.last_position != self._reserved_position or raft.receiver.is_waiting:
+                self._reserved_position = raft.last_position
                 for offset_s in ROUND_OFFSETS_S:
                     radio.reserve(peers[0], now + offset_s)
         return has_new_entry
 
     def _get_backlog_bytes(self, now: float, rank: int, delivery: Delivery) -> int:
         radio, peer = self._radio, self._addresses[rank]
-        if delivery is Delivery.BULK and not self._is_bulk_due(peer, now):
+        if delivery is Delivery.BULK and now < self.pacer.get_due_time(peer):
             return sys.maxsize
         return radio.get_backlog_bytes(peer, Priority.CONTROL)
-
-    def _is_bulk_due(self, peer: int, now: float) -> bool:
-        log, elapsed_s = self._raft.log, now - self._bulk_sent_at
-        if log.last.log_index - log.commit_index > MAX_UNCOMMITTED_COUNT:
-            return elapsed_s >= CONGESTED_BULK_INTERVAL_S
-        return elapsed_s >= MAX_BULK_INTERVAL_S or now >= self._radio.get_busy_until(peer) + IDLE_S
 
 
 def get_free_time(radio: Radio, peers: Iterable[int]) -> float:

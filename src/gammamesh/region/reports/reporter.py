@@ -78,8 +78,13 @@ MIN_REPORT_INTERVAL_S, REPORT_DELAY_S = 1.8, 0.35
 A desk gets at most one confirmation in the interval, unless a reader waits for it. Any other report
 follows the last one after the interval, unless the replica's role has changed.
 """
-GAUGE_INTERVAL_S = 30.0
-"""Health is sent when a state changes, and otherwise this often."""
+GAUGE_INTERVAL_S, SATURATED_HEALTH_INTERVAL_S = 30.0, 15.0
+"""Health is sent when a state changes, and otherwise every `GAUGE_INTERVAL_S`.
+
+On a saturated radio, a change that is not of a replica's state waits for the second interval.
+"""
+UPDATE_DELAY_S = 1.0
+"""An update waits this long for a frame that leaves anyway."""
 
 MAX_LAGGING_AGE_S = 20.0
 """While scoring lags, `clear` never stands, and another decision until its evidence is this old."""
@@ -190,12 +195,14 @@ def summarize_health(health: RegionHealth) -> RegionHealth:
     )
 
 
-def _is_health_due(session: DeskSession, health: RegionHealth, now: float) -> bool:
-    return (
-        session.sent_health is None
-        or now >= session.health_sent_at + GAUGE_INTERVAL_S
-        or summarize_health(health) != summarize_health(session.sent_health)
-    )
+def _is_health_due(
+    session: DeskSession, health: RegionHealth, is_saturated: bool, now: float
+) -> bool:
+    sent, age_s = session.sent_health, now - session.health_sent_at
+    if sent is None or age_s >= GAUGE_INTERVAL_S or health.replica_states != sent.replica_states:
+        return True
+    can_wait = is_saturated and age_s < SATURATED_HEALTH_INTERVAL_S
+    return not can_wait and summarize_health(health) != summarize_health(sent)
 
 
 class DeskReporter:
@@ -515,23 +522,23 @@ class DeskReporter:
         self._health = health = self._view.get_health(now) if self._view.is_leader else None
         sessions = {peer: session for peer, session in self._sessions.items() if session.is_open}
         outdated = [peer for peer, session in sessions.items() if repair != session.sent_repair]
-        if outdated and self._send_reliably(outdated, repair, Priority.BACKFILL, now):
+        if outdated and self._send_reliably(outdated, repair, Priority.FRESH, now, UPDATE_DELAY_S):
             for peer in outdated:
                 sessions[peer].sent_repair = repair
         if health is None or self._is_ending_clear():
             return
         # A desk with a backlog gets the health that is current when that has gone.
-        peers = [peer for peer in sessions if not self._has_bulk_backlog(peer)]
+        radio, is_saturated = self._radio, self._radio.is_saturated(now)
+        peers = [peer for peer in sessions if not radio.get_backlog_bytes(peer, Priority.FRESH)]
+        if len(peers) < len(sessions):
+            self._update_deadline = now + UPDATE_DELAY_S
         if any(
-            _is_health_due(sessions[peer], health, now) for peer in peers
+            _is_health_due(sessions[peer], health, is_saturated, now) for peer in peers
         ) and self._send_reliably(
-            peers, HealthUpdate(encode_health(health)), Priority.BACKFILL, now
+            peers, HealthUpdate(encode_health(health)), Priority.FRESH, now, UPDATE_DELAY_S
         ):
             for peer in peers:
                 sessions[peer].sent_health, sessions[peer].health_sent_at = health, now
-
-    def _has_bulk_backlog(self, peer: int) -> bool:
-        return self._radio.get_backlog_bytes(peer, Priority.BACKFILL) > MAX_REPLY_BYTES
 
     def _is_ending_clear(self) -> bool:
         """Until the decision after a `clear` commits, its health would show under `clear`."""
@@ -580,9 +587,14 @@ class DeskReporter:
         return [peer for peer in self._sessions if get_backlog_bytes(peer) < MAX_PUSH_BACKLOG_BYTES]
 
     def _send_reliably(
-        self, peers: list[int], message: Message, priority: Priority, now: float
+        self,
+        peers: list[int],
+        message: Message,
+        priority: Priority,
+        now: float,
+        delay_s: float = 0.0,
     ) -> bool:
         payload = encode_message(message)
         return len(payload) <= MAX_MESSAGE_BYTES and self._radio.multicast(
-            peers, payload, priority, now, reliable=True
+            peers, payload, priority, now, reliable=True, delay_s=delay_s
         )
