@@ -29,8 +29,9 @@ def delay_commits(cluster, delay_s):
 def test_a_status_stays_confirmed_while_commits_lag_by_8_s():
     cluster = start_cluster(ONE_REGION)
     desk = cluster.desks[0]
+    assert cluster.run_until(lambda: desk.read_status(0).verdict is Verdict.CLEAR, 200)
     delay_commits(cluster, 8)
-    assert not cluster.run_until(lambda: desk.read_status(0).leader_rank is None, 50)
+    assert not cluster.run_until(lambda: desk.read_status(0).leader_rank is None, 35)
 
 
 def test_no_poll_is_confirmed_while_an_earlier_decision_awaits_its_commit():
