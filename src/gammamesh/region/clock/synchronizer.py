@@ -15,6 +15,8 @@ from gammamesh.region.log.state import AppliedState
 
 WITNESS_TIMEOUT_S = 8.0
 """After its start, a leader without a time waits this long to hear from a detector and a desk."""
+LAST_DESK_TIMEOUT_S = 14.0
+"""Replaces it while only desks without a log time have answered. It covers two lost polls."""
 
 
 class ClockSynchronizer:
@@ -72,10 +74,12 @@ class ClockSynchronizer:
         raft, ledger, mesh_time = self._raft, self._state.ledger, self._gateway.get_mesh_time(now)
         desk_time = self.clock.desk_time
         has_witnesses = self._gateway.has_solicitation and desk_time is not None
-        if desk_time is not None and mesh_time is None and ledger.time_s >= 0:
+        timeout_s = WITNESS_TIMEOUT_S
+        if has_witnesses and desk_time is not None and mesh_time is None and ledger.time_s >= 0:
             # A desk that has restarted too may answer before one that has kept the log time.
-            has_witnesses &= self.has_all_desk_times or desk_time.log_offset_s > -math.inf
-        if not has_witnesses and now - self._started_at < WITNESS_TIMEOUT_S:
+            has_witnesses = self.has_all_desk_times or desk_time.log_offset_s > -math.inf
+            timeout_s = LAST_DESK_TIMEOUT_S
+        if not has_witnesses and now - self._started_at < timeout_s:
             return False
         if mesh_time is None:
             return True
