@@ -37,7 +37,9 @@ def lose_power_with_slow_disks(run):
             run.run_for(5)
             for node in run.nodes:
                 node.fsync_ticks = 1
-        run.run_for(60)
+        run.run_for(40)
+        run.cluster.desks[0].resume_region(0)  # Only a lost commit makes the region wait for that.
+        run.run_for(20)
 
 
 def acknowledge_before_fsync(monkeypatch):
