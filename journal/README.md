@@ -113,6 +113,7 @@ Its figures and module names are those of its day, and the [manual](../README.md
 - [The engine's CPU time](engine-cpu.md)
 - [CPU of the node and detector processes](node-cpu.md)
 - [Memory and start-up of node processes](node-memory.md)
+- [The slowest commands and routes](slowest-requests.md)
 - [Compiling the kernels on all cores](parallel-compilation.md)
 - [Where the main job's time goes](time-table.md)
 - [The CPU time of the scene and of the paths](scene-cpu.md)
