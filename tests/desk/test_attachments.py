@@ -66,6 +66,21 @@ def test_a_file_is_marked_until_the_other_desk_has_its_content(alarm_pair, monke
     assert second.http.get(PATH).content == CONTENT
 
 
+def test_an_upload_repeated_at_the_other_desk_survives_the_first_disk(alarm_pair, monkeypatch):
+    first, second = alarm_pair
+    key = {"Idempotency-Key": "repeated-upload"}
+    monkeypatch.setattr("gammamesh.desk.api.attachments.COPY_TIMEOUT_S", 0.3)
+    (second.directory / "attachments").touch()
+    assert attach_file(first, **key).status_code == 202
+    wait_until(lambda: list_attachments(second))
+    first.stop()
+    assert attach_file(second, **key).status_code == 503
+    (second.directory / "attachments").unlink()
+    assert attach_file(second, **key).status_code == 200
+    shutil.rmtree(first.directory)
+    assert second.http.get(PATH).content == CONTENT
+
+
 def test_a_damaged_file_is_never_served_and_is_copied_again(alarm_pair):
     desk = alarm_pair[0]
     attach_file(desk).raise_for_status()

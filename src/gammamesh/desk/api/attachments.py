@@ -123,6 +123,8 @@ async def submit_attachment(
     record = await author.append_record(
         "attachment", incident_id, action, check_total_size, attachment=attachment
     )
+    if is_repeat:  # The record may be a copy from a desk that failed before its content was copied.
+        await desk.attachments.write_content(content, attachment.sha256)
     warning = await _find_content_warning(request, attachment, content)
     if any(peer.is_reachable for peer in desk.list_peers()):
         await desk.log.changed.wait_until(
