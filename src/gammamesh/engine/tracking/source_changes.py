@@ -285,7 +285,7 @@ class ChangeTest:
     def is_present(self, track: Track, change: Change, fit: Fit) -> bool:
         """Return whether the counts since the end of `change` show that its source never left."""
         end = change.end
-        if end is None or end == change.start or end[0] < fit.edges_s[0]:
+        if end is None or end == change.start or end[0] < fit.edges_s[0] or end[1] > fit.end_s:
             return False
         scores, informations = fit.outputs[fit.find_bin(end[1] - 1), : smoother.INFORMATION + 1]
         if scores @ track.signal - informations @ track.signal**2 / 2 < -RIVAL_ODDS:
