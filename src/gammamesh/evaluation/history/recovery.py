@@ -1,7 +1,8 @@
 """The fault table: how soon a region recovers from each kind of fault, as its users see it.
 
 A recovery may take longer than the interval between a region's faults. Each deadline is for one
-fault, so the time that another one takes does not count.
+fault, so the time that another one takes does not count. The report counts each case that is late
+without that allowance.
 """
 
 import math
@@ -35,7 +36,7 @@ HEALTH_LAG_S = 10.0
 GAUGE_LAG_S = 40.0
 """The same for its counters."""
 MAX_PENDING_COUNT = 60_000
-SERVING_STATES = ("leader", "follower")
+ABSENT_STATES = ("catching_up", "down")
 PERCENTILE = 0.99
 LOST_DETECTOR_FRACTION = 0.25
 """Losing this fraction of a region's detectors must show in its status."""
@@ -84,10 +85,13 @@ class Case(NamedTuple):
         matches = (time_s for time_s, health in self.iterate_healths(after_s) if condition(health))
         return next(matches, math.inf)
 
-    def measure_recovery_s(self, recovered_s: float) -> float:
-        """Return the time since the fault's end, or since that of a later loss of the majority."""
+    def add_recovery(self, label: str, recovered_s: float, limit_s: float) -> None:
+        """Measure from the fault's end, or from that of a later loss of the majority."""
         ends_s = [end_s for _, end_s in self.view.outages.unreachable if end_s < recovered_s]
-        return recovered_s - max([self.fault.end_s, *ends_s])
+        delay_s = recovered_s - max([self.fault.end_s, *ends_s])
+        self.add_sample(label, delay_s, limit_s)
+        if delay_s <= limit_s < recovered_s - self.fault.end_s:
+            self.report.counts["late catch-ups and repairs, excused by a later outage"] += 1
 
     def select_stamps(self, start_s: float, end_s: float) -> Stamps:
         """Return the affected detectors' readings of that interval."""
@@ -130,12 +134,14 @@ def _check_failover(case: Case) -> None:
     if not was_leader or has_overlap(view.outages.unreachable, fault.start_s, fault.start_s + 20):
         return
     delay_s = case.find_confirmation(fault.start_s) - fault.start_s
-    serving_ranks = {rank for rank, state in enumerate(states) if state in SERVING_STATES}
-    if 2 * len(serving_ranks.difference(ranks)) > len(states):
-        limit_s = FAILOVER_DEADLINE_S + DESK_PATH_S
+    absent_ranks = {rank for rank, state in enumerate(states) if state in ABSENT_STATES}
+    limit_s = FAILOVER_DEADLINE_S + DESK_PATH_S
+    if 2 * len(absent_ranks.union(ranks)) < len(states):
         case.add_sample("confirmed by a new leader", delay_s, limit_s, PERCENTILE)
     else:
         case.add_sample("confirmed after a peer's catch-up", delay_s, CATCH_UP_DEADLINE_S)
+        if limit_s < delay_s <= CATCH_UP_DEADLINE_S:
+            case.report.counts["late failovers, excused by a peer's catch-up"] += 1
 
 
 def _check_catch_up(case: Case) -> None:
@@ -143,19 +149,19 @@ def _check_catch_up(case: Case) -> None:
     for rank in (split_replica_address(address)[1] for address in case.addresses):
 
         def is_serving(health: Health, rank: int = rank) -> bool:
-            return health.node_states[rank] in SERVING_STATES
+            return health.node_states[rank] in ("leader", "follower")
 
         def is_repaired(health: Health, rank: int = rank) -> bool:
             return not health.missing_archive_counts[rank]
 
         serving_s = case.find_health(end_s, is_serving)
-        case.add_sample("caught up", case.measure_recovery_s(serving_s), CATCH_UP_DEADLINE_S)
+        case.add_recovery("caught up", serving_s, CATCH_UP_DEADLINE_S)
         shown_s = case.find_health(end_s, lambda health: not is_repaired(health))
         if shown_s < serving_s + 2 * HEALTH_LAG_S:
             limit_s = REPAIR_ALLOWANCE_S + end_s - first_s
             repaired_s = case.find_health(shown_s, is_repaired)
             if repaired_s < math.inf or case.view.healths[-1][0].start_s > end_s + limit_s:
-                case.add_sample("archive repaired", case.measure_recovery_s(repaired_s), limit_s)
+                case.add_recovery("archive repaired", repaired_s, limit_s)
             else:
                 case.report.counts["archive repairs shown, and unfinished at the end"] += 1
 
@@ -182,6 +188,8 @@ def _check_reroute(case: Case) -> None:
         delay_s = ack_times_s[detectors == detector].min(initial=math.inf) - start_s
         limit_s = REROUTE_DEADLINE_S + ACK_PATH_S
         case.add_sample("survivor acknowledged again", delay_s, limit_s, PERCENTILE)
+        if delay_s <= limit_s < delay_s + start_s - fault.start_s:
+            case.report.counts["late acknowledgements, excused by an earlier outage"] += 1
     during = [seen for seen in case.view.statuses if seen.read.end_s < fault.end_s]
     is_large = len(fault.stopped) >= LOST_DETECTOR_FRACTION * len(fault.stopped + fault.affected)
     if is_large and before and fault.end_s - fault.start_s > 2 * REROUTE_DEADLINE_S:
