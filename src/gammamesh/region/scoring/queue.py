@@ -168,6 +168,7 @@ class ScoringQueue:
         """`tail` is the ledger after the `unapplied` entries."""
         self._log_time_s, self._gate = tail.time_s, LogGate()
         self._reading_total = tail.reading_total
+        self.get_health()  # A follower has stored none for the time in which this job is suspended.
         self._submit_leader_job(partial(self._scorer.take_over, unapplied, tail.time_s))
 
     def score(
