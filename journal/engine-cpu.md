@@ -86,6 +86,62 @@ OpenBLAS must have one thread. The command line sets that. A script without it u
 * Keeping the filter's states of the old bins between pages. The learned variances move a little on every page, so the old states are not the same.
 * Cleaning a page once for the screen and the review. The screen's copy ends a second earlier. It is 3% of a day.
 
+## A second pass, with the scene
+
+The aims were 2.7 times 0.4.0's rate in a quiet `replay`, and a night of the working port at 4 times the cost of the same night without sources, with no decision changed. **Both are missed.**
+On an idle EPYC VM, alternating, three runs each, in CPU seconds. The port's rows are from `benchmarks/engine_cpu.py working-port`.
+
+| | 4041f5f | 9523cb6 | Ratio of the medians | Without sources, at 9523cb6 |
+|---|---|---|---|---|
+| Seed 5040000 | 58.1, 61.4, 57.3 | 52.9, 54.4, 53.2 | 0.91 | 0.49 |
+| Seed 5600201, 700 s | 14.5, 14.5, 13.1 | 12.9, 14.3, 12.4 | 0.89 | 0.35 |
+| Seed 5600202 on `harbor`, 700 s | 36.0, 35.6, 36.3 | 36.8, 33.6, 34.0 | 0.94 | 0.83 |
+| Quiet `replay` of 20,000 detectors, the whole command | 81.6, 80.9, 80.5 | 73.6, 76.5, 72.4 | 0.91 | |
+
+Each change's gain comes from py-spy on a loaded Xeon, where one run varies by 15%. So each profile is scaled by the functions that did not change. The cells are percent of the old total, before and after.
+*Busy* is the region of `slow_region.py`, *port* is seed 5600001, and *quiet* is 16 regions for 30 minutes.
+
+| Change | Busy | Port | Quiet |
+|---|---|---|---|
+| One kernel forms each slot's information between all bins, and sums it with the weights of every pair of rain modes and of every component. Products take four terms in a pass. | 41.6 to 31.9 | 16.9 to 15.8 | |
+| Templates of faults and groups have only their own slots. In rain, templates are projected on the slots' information and not on the parameters'. | 12.8 to 7.4 | 7.0 to 4.5 | |
+| The search for a pair of sources has no branch, and its results are cached. | 8.2 to 2.9 | 1.1 to 0.7 | |
+| A patch's signature is a kernel. A step and the timing priors make fewer NumPy calls. | 3.6 to 2.2 | 3.3 to 1.6 | |
+| Masks and open levels take all changes in one matrix product. The passages' means are a kernel. | | 3.7 to 2.0 | 0.7 to 0.1 |
+| The strength fit has no branch. | 0.8 to 0.7 | 1.1 to 0.8 | |
+| The paths' proposal keeps its templates' peaks, and splits arrays by slices. | | 1.5 to 1.0 | |
+| One kernel finds a silent or stalled counter, without arrays of run lengths. | | | 6.4 to 1.5 |
+| The pulse filter has no exponential or division in its recursion. | | | 8.0 to 5.8 |
+| A median without `np.median`'s overhead, and fewer calls in the projections and the calibration peaks | 1.1 to 0.5 | 2.5 to 1.7 | 8.4 to 4.5 |
+| All | 100 to 77 | 100 to 91 | 100 to 88 |
+
+A node no longer imports `scipy.special`, `fft`, `ndimage` or `spatial`, which saves 0.15 s and 11 MB. Its warm-up takes 0.42 s, from 0.61.
+
+### A busy port amplifies rounding errors
+
+Decisions and health agreed to 1e-9 on 17 recordings: quiet sites, rain, a hotspot, interacting and moving sources, the busy region, and one night of the port. On three of four other port seeds they drifted apart after some minutes:
+183 decisions for 181, and 100 for 101. I first blamed the dating, which used to omit terms under 1e-6 of a sum and now omits none. That moves a score by up to 0.002 nats, and it does explain the first difference on seed 5600000.
+But on 5600202, scores that differ by 0.0002 nats differ by 2 nats only 16 s later. The first decision that differs is at the start of that growth, in the fourth digit of a strength. **The unchanged code does the same between two processors:** 101 decisions on the EPYC and 99 on the Xeon,
+and each machine repeats its own result. So a test on one seed of a busy port can flip on another machine, and only rates over many seeds compare two versions there. Followers adopt their leader's decisions, so replicas do not disagree.
+
+### What stands in the way
+
+- **No repeated work is left to cache.** I hashed the results of every function with over 0.3% of a port's time. Of the fits of the scene, 8% by time repeated an earlier result, which is 1% of the total, and no other function's repeats exceeded 1.5%, apart from revisions that return their input.
+- **The port's cost is its number of fits.** One night of four regions has 8,800 fits of the scene, 1,800 of paths and 3,000 of the history, at 1 to 2 ms each on the loaded Xeon. Four times the night without sources would allow about 3,000 fits
+  and nothing else. That needs other search rules, and so other decisions.
+- **The quiet page is flat.** The filter and smoother are 8% of it, the counters' cleaning 7%, and no other function has over 3.2%.
+- **A live node also tests stragglers.** At 2% loss, the tests of pages with a few late readings are 29% of a dry site's engine time, two thirds of it on followers. `replay` never runs them. Skipping them would change what a new leader finds.
+
+### What failed in this pass
+
+- Four products a pass, and BLAS for each bin, in the paths' kernels: 285 to 323 us and 359 to 361 us. Reverted.
+- In a dry scene of three components, the single sum of the information is no faster than one for each (214 us, against 142 and the field's part). It gains only in rain and with many components.
+- An interleave count of 1, on the new kernels: 0.9 to 1.06 times the speed. 512-bit vectors: no gain over that. Rows aligned to 64 bytes: 1.14 times, not worth padding every array.
+- Scoring one region at a time, for the cache: 3.9 s against 3.9 and 4.2.
+- `np.partition` in the kernels' median: three times as fast, but it compiles for 5.6 s longer, to save 1% of a short replay.
+- `np.fft.rfft` was half as fast as SciPy's. It vectorizes over the rows in single precision only with a `norm` and an input that needs no padding.
+- Deleting code. `vulture` finds nothing unused in the engine. The candidates `simultaneous`, `pairs` and `long_term_mixtures` all appear in these profiles, so removing one could change decisions. No coverage run was made.
+
 ## Compile time
 
 A first start compiles for 83 s, over 30 of them in the counters' kernels. Numba optimizes a callee again in each caller, and compiles it again for each literal argument.
