@@ -305,8 +305,8 @@ class Proposer:
         if kind in RADII_SPACINGS:
             radii_m = RADII_SPACINGS[kind] * geometry.spacing_m * np.exp(LOG_RADII)[:, None, None]
             if kind is Kind.RAIN:
-                halves, forms = radii_m[:-1] ** 4, squares_m2**2
-                return halves * detectors.responses_cps / (halves + forms), slots
+                radii_m4 = radii_m[:-1] ** 4
+                return radii_m4 * detectors.responses_cps / (radii_m4 + squares_m2**2), slots
             return radii_m**2 * detectors.levels_cps / (radii_m**2 + squares_m2), slots
         squares_m2[:, ~detectors.is_used] = np.inf
         if kind is Kind.GROUP:

@@ -128,10 +128,10 @@ class Window:
         self.columns = rain_modes[list(modes)]
         count = rows.index(axis.bin_count) if axis.bin_count in rows else len(rows)
         step_rows, step_modes = self.rows[:count], np.array(modes[:count])
-        ones, others = np.tril_indices(step_modes.max() + 1)
-        self.mode_products = rain_modes[ones] * rain_modes[others]
-        pairs = np.empty((ones[-1] + 1,) * 2, np.int64)
-        pairs[ones, others] = pairs[others, ones] = np.arange(len(ones))
+        firsts, seconds = np.tril_indices(mode_count := step_modes.max() + 1)
+        self.mode_products = rain_modes[firsts] * rain_modes[seconds]
+        pairs = np.empty((mode_count, mode_count), np.int64)
+        pairs[firsts, seconds] = pairs[seconds, firsts] = np.arange(len(firsts))
         offsets = pairs[step_modes][:, step_modes] * axis.bin_count + step_rows[:, None]
         self.gram_indexes = offsets * axis.bin_count + step_rows
 
