@@ -56,6 +56,7 @@ Its figures and module names are those of its day, and the [manual](../README.md
 - [Streaming raw counts, or quiet summaries that escalate](quiet-summaries.md)
 - [Keeping a status confirmed](desk-link.md)
 - [The mesh's share of a node's transmitter](mesh-acknowledgement-bytes.md)
+- [A full radio: where its bytes went](radio-overload.md)
 
 ## Consensus and storage
 
@@ -87,7 +88,6 @@ Its figures and module names are those of its day, and the [manual](../README.md
 ## The desk and responders
 
 - [The desk has layers, and one function decides whether a notification waits](desk-layers.md)
-- [The desk and its screens at a working port](desk-at-scale.md)
 - [Desks of different versions refuse each other](desk-version-check.md)
 - [A desk served a partial or unknown state as if it were whole](partial-state.md)
 - [Incidents and operator records at two desks](operator-records.md)
@@ -113,11 +113,12 @@ Its figures and module names are those of its day, and the [manual](../README.md
 - [The engine's CPU time](engine-cpu.md)
 - [CPU of the node and detector processes](node-cpu.md)
 - [Memory and start-up of node processes](node-memory.md)
-- [The slowest commands and routes](slowest-requests.md)
 - [Compiling the kernels on all cores](parallel-compilation.md)
 - [Where the main job's time goes](time-table.md)
 - [The CPU time of the scene and of the paths](scene-cpu.md)
 - [A scoring lag that never ended](scoring-backlog.md)
+- [The slowest commands and routes](slowest-requests.md)
+- [The desk and its screens at a working port](desk-at-scale.md)
 
 ## Testing
 
@@ -137,7 +138,7 @@ Most of these are fixed. The [known issues](../docs/known-issues.md#defects) lis
 
 ### The engine
 
-- [A source that weakens or is moved within one second is misjudged (open)](bug-abrupt-source-changes.md)
+- [A source that weakens or is moved within one second is misjudged (the move is open)](bug-abrupt-source-changes.md)
 - [A source that others' changes absorbed could not be dated, and never alarmed](bug-absorbed-source-is-undated.md)
 - [A pending acceptance covered a further source](bug-acceptance-covers-further-rise.md)
 - [An acceptance covered evidence that its author never saw](bug-acceptance-covers-unseen-evidence.md)
@@ -247,6 +248,7 @@ Most of these are fixed. The [known issues](../docs/known-issues.md#defects) lis
 - [A departed stack's alarm stays beside a real source](bug-stack-alarm-stays-beside-source.md)
 - [A stack passed for a calibration source's removal, and alarmed as it left](bug-stack-taken-for-removal.md)
 - [Strong sources that arrived seconds apart left a ghost, or ended while they stood](bug-staggered-strong-sources.md)
+- [Late readings list a standing source again, as a past source (open)](bug-standing-source-listed-as-past.md)
 - [A standing source's strength drifted over a day (not reproduced)](bug-strength-drifts-over-a-day.md)
 - [A region stayed `undecided`, without a location, after an acceptance](bug-strong-accepted-source.md)
 - [Strong sources that arrived together were one incident between them](bug-strong-sources-fitted-as-one.md)
@@ -438,6 +440,7 @@ Most of these are fixed. The [known issues](../docs/known-issues.md#defects) lis
 - [A registration outlasted a threat, or a stricter registration](bug-registration-beside-threat.md)
 - [The alert on rejected frames followed nodes, not rejections](bug-rejected-frames-alert.md)
 - [Renaming a known source made an acknowledged alarm escalate](bug-rename-voids-acknowledgement.md)
+- [A file that was sent again to the other desk was confirmed, but not stored](bug-repeated-upload-lost.md)
 - [The incident report contradicted itself](bug-report-contradicts-itself.md)
 - [A threat that was resolved during a partition left a registration in force](bug-resolved-threat-keeps-registration.md)
 - [Resolving a threat struck out its finding](bug-resolved-threat-struck-through.md)
@@ -499,6 +502,7 @@ Most of these are fixed. The [known issues](../docs/known-issues.md#defects) lis
 - [`coverage --counts` averaged misreported counts](bug-coverage-of-misreported-counts.md)
 - [`coverage --counts` omitted a standing source if counters misreported](bug-coverage-omits-source-beside-faults.md)
 - [A later part of a CSV value could start a formula](bug-csv-formula-inside-a-note.md)
+- [Every CSV file hung the program on Debian 12's Python](bug-csv-hangs-on-older-python.md)
 - [Rows without a measuring time took the median of other files](bug-duration-from-another-file.md)
 - [Percentages without their unit were read as efficiency factors](bug-efficiency-percent-without-unit.md)
 - [A file's name was taken for the detector, against its directory](bug-file-name-as-detector.md)
