@@ -1,4 +1,4 @@
-# Late readings list a standing source again, as a past source (open)
+# Late readings list a standing source again, as a past source (fixed after a snapshot)
 
 **Found by** a run at full size: 4 of 70 `past_source` decisions gave a second id to a source that was already listed. In the one that was read closely,
 the standing source's `first_s` had moved from 2,104 to 2,204 s, and the new incident covered 2,113 to 2,199 s at the same point.
@@ -12,9 +12,10 @@ the standing source's `first_s` had moved from 2,104 to 2,204 s, and the new inc
 | A follower that has adopted the decisions | 0 of 16 |
 | One restored from a snapshot | 4 of 16 |
 
-**Cause, after a snapshot.** A rerun matches its findings to incidents by their trails, and `export_compact_state` drops the trails. The last decision restores only the time since the source's last change,
+**Cause, after a snapshot.** A rerun matches its findings to incidents by their trails, and `export_compact_state` dropped the trails. The last decision restores only the time since the source's last change,
 so a finding from before that matches nothing. With the trails copied into the snapshot, the test's seed has one id. Whether the regions of the full-size run had been restored from snapshots was not checked.
 
-**Not tried.** A snapshot could keep one segment for each listed source, at a cost in radio bytes.
+**Fix.** A snapshot keeps the longest segment of each of its incidents' trails, which for a standing source is its stay. The 16 sites were not run again.
+Any other cause of the full-size cases is unknown.
 
-**Test.** `tests/known_issues/test_open_repeated_past_source.py`, an expected failure.
+**Test.** `tests/engine/test_backfill_after_snapshot.py`, whose case with a snapshot failed before.

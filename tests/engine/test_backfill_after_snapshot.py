@@ -1,4 +1,4 @@
-"""Late readings from before a standing source's last change list it again, under a second id."""
+"""Late readings from before a standing source's last change do not list it again."""
 
 import pytest
 
@@ -30,8 +30,8 @@ def list_restored_incidents(export_state):
     return list_incidents([*decisions, *restored.advance(site.end_s - 1)])
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="journal/bug-standing-source-listed-as-past.md")
-def test_a_backfill_after_a_snapshot_gives_a_standing_source_no_second_id():
-    if len(list_restored_incidents(RegionMonitor.export_state)) != 1:
-        pytest.fail("the control, restored from a full checkpoint, does not have one incident")
-    assert len(list_restored_incidents(RegionMonitor.export_compact_state)) == 1
+@pytest.mark.parametrize(
+    "export_state", [RegionMonitor.export_state, RegionMonitor.export_compact_state]
+)
+def test_a_backfill_after_a_restore_gives_a_standing_source_no_second_id(export_state):
+    assert len(list_restored_incidents(export_state)) == 1
