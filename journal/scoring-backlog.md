@@ -63,6 +63,8 @@ That stops at the first pause point after 0.5 s of backlog, or 2 s in a follower
 One run at 8% became worse, and I did not trace it. A leader alone, on a virtual clock and without a start-up, was fresh for 94 and 98% of the time, from 77 and 83%. So that model is too kind:
 it has no commit delay, no checkpoints and no reports of neighbors.
 
+The backfill is limited by the radio first. In the simulation, the same kind of region drains 0.9 s of readings a second after a cut of 100 s, with no CPU charged or with 11% of a core (one run each). The live runs drained about 0.5.
+
 **What stands in the way.** The leader's own search cannot be suspended, because it changes the tracks. It looks at the backlog only between two revisions, and one revision took up to 4.6 s at 11% of a core
 and 8.3 s at 6.5%. With the 4 s before it and 3 s of transport, the evidence passes 10 s. `known_issues/test_open_slow_node.py` holds this open: its evidence reaches 21 s, and 7 s with a whole core.
 Abandoning a revision at 4 s was not built. A hidden source needs a complete one before it may alarm, so a slow node would never find it. Searching a copy of the scene in the background would work,

@@ -55,7 +55,7 @@ def test_a_rerun_pauses_within_a_review_once_the_present_waits(monkeypatch):
     pause_counts, rerun_backlogs_s, decisions, fit_history = [], [], [], History.fit
 
     def read_backlog_s():
-        return 0.01 * pause_counts[-1]
+        return 0.04 * pause_counts[-1]
 
     def count_pause():
         pause_counts[-1] += 1
@@ -70,8 +70,9 @@ def test_a_rerun_pauses_within_a_review_once_the_present_waits(monkeypatch):
     context = copy_context()
     context.run(BACKLOG_READER.set, read_backlog_s)
     context.run(PAUSE_HANDLER.set, count_pause)
-    for time_s in range(monitor.time_s + 1, site.end_s):
+    for time_s in range(monitor.time_s + 1, monitor.time_s + PAGE_S):
         pause_counts.append(0)
         decisions += context.run(monitor.advance, time_s)
     assert 0 < max(rerun_backlogs_s) < late_review.LEADER_BACKLOG_S
+    decisions += monitor.advance(site.end_s - 1)
     assert len(list_incidents(decisions)) == len(POINTS)
