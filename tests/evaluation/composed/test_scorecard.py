@@ -186,18 +186,23 @@ def test_moving_sources_span_their_speeds():
 
 def test_reference_without_the_engine_interface_gets_its_import_paths(tmp_path):
     modules = {
-        "__init__": "",
-        "coverage": "CellClass = 1",
-        "monitor": "RegionMonitor = 2",
-        "offline": "OfflineNetwork = 3",
+        "engine/__init__": "",
+        "engine/coverage": "CellClass = 1",
+        "engine/monitor": "RegionMonitor = 2",
+        "engine/offline": "OfflineNetwork = 3",
+        "region/engine_checkpoint": "EngineCheckpoint = 4",
+        "region/scoring": "Scorer = 5",
     }
-    (tmp_path / "engine").mkdir()
     for name, source in modules.items():
-        (tmp_path / f"engine/{name}.py").write_text(source)
+        (tmp_path / name).parent.mkdir(exist_ok=True)
+        (tmp_path / f"{name}.py").write_text(source)
     program = (
         "from gammamesh.engine import CellClass, RegionMonitor\n"
         "from gammamesh.replay.network import OfflineNetwork\n"
-        "assert (CellClass, RegionMonitor, OfflineNetwork) == (1, 2, 3)"
+        "from gammamesh.region.scoring.engine_checkpoint import EngineCheckpoint\n"
+        "from gammamesh.region.scoring.scorer import Scorer\n"
+        "names = CellClass, RegionMonitor, OfflineNetwork, EngineCheckpoint, Scorer\n"
+        "assert names == (1, 2, 3, 4, 5)"
     )
     with start_engine_workers(tmp_path, 1) as workers:
         workers.submit(exec, program, {}).result()
