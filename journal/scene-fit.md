@@ -146,3 +146,13 @@ and `absence` stay. Replacing the classifier's alarm test was not attempted.
   Both open cases of [gradual growth](bug-gradual-mixtures.md) are of that kind, and where it runs, it fits such growth well. Starting it on a lasting suspicion was not tried.
 * A source from before the verified time is background, so the scene only reports its rises.
 * A faint source after the removal of one from the calibration is added only if that removal is certain.
+
+## The release against 0.4.0
+
+The kinds that had never been compared ran on both engines, on seeds from 5570000. [The figures](../docs/detection-figures.md#the-scorecard) show no significant difference, but the samples are small:
+a `false-clear` seed took 47 CPU-s for 2.6 sources, so its gate of 10,000 sources would take 50 core-hours. For each reading, the engine took 1.1 to 1.7 times the CPU time of 0.4.0 in these kinds.
+
+* A wrong suspicion: `harbor`'s dry p95 was 212 s, against 153 s in the figures of 0.4.0. But the seed draws the harbor. On 500 of the same trials, both engines have a p95 of 271 s and 8 misses.
+  The delay is equal in 388 of them, longer in 71 and shorter in 41, and 399 alarm within 90 s against 402.
+* On the IRSS outdoor runs 1 and 3, the alarm comes 14 and 12 s later than in the third release of 0.1.0. The cause was not traced, and 0.4.0 was not run on them.
+* Every worker of the reference died at first, because the harness imported two modules that had moved. No test had imported the harness on a release. Now one does.
