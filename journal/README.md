@@ -287,6 +287,7 @@ Most of these are fixed. The [known issues](../docs/known-issues.md#defects) lis
 - [An archive gap that does not exist](bug-archive-gap-from-damaged-key.md)
 - [A checkpoint deleted halo readings that its engine state lacked](bug-checkpoint-deletes-needed-halo.md)
 - [An engine fault that the checkpoint causes stops scoring](bug-checkpoint-fault-stops-scoring.md)
+- [An alarm cited readings that the log lacked, because a checkpoint kept overwritten entries](bug-checkpoint-keeps-overwritten-readings.md)
 - [A restart alarmed again on a departed source, under a new id](bug-checkpoint-omits-decisions.md)
 - [Retention deleted readings that a neighbor's alarm cites](bug-cited-readings-expire.md)
 - [`clear` returned before an outage's readings were delivered](bug-clear-before-backfill.md)

@@ -117,6 +117,11 @@ class Appender:
         """No gap has to be declared through this second."""
 
     @property
+    def last_unapplied_index(self) -> int:
+        """That of the last entry which the engine has been given before its commit, or 0."""
+        return next(reversed(self._unapplied), 0)
+
+    @property
     def has_abandoned_scoring(self) -> bool:
         """Whether the engine may make decisions for a leadership that has ended."""
         return not (self._scorer.is_current or self._is_leading())

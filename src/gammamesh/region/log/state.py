@@ -67,6 +67,8 @@ class AppliedState:
     _snapshot: tuple[Snapshot, int] | None
     """With the applied index at the end of its export."""
     _is_snapshot_requested: bool
+    _held_engine: tuple[int, int, EngineCheckpoint] | None
+    """An export that awaits its last scored entry: that index, its sequence and its result."""
 
     def __init__(
         self,
@@ -121,8 +123,13 @@ class AppliedState:
         is_revoked = self._acceptances.get(acceptance.key)
         return is_revoked is not None and (is_revoked or not acceptance.is_revoked)
 
-    def checkpoint_if_due(self) -> None:
-        """Call after the scorer has taken the entry at `position`."""
+    def checkpoint_if_due(self, scored_index: int) -> None:
+        """Call after the scorer has taken the entry at `position`.
+
+        A leader's scorer has also taken the entries through `scored_index`, which another leader
+        may overwrite. So its export is stored only once they are applied.
+        """
+        self._store_held_engine()
         is_busy = self._scorer.unexported_step_count > MAX_REPLAYED_STEP_COUNT
         entry_count = BUSY_SEGMENT_ENTRY_COUNT if is_busy else SEGMENT_ENTRY_COUNT
         if self.position.log_index % entry_count == 0:
@@ -131,7 +138,7 @@ class AppliedState:
             self._scorer.export_checkpoint(
                 self.ledger.time_s,
                 self._get_sequence(),
-                partial(self._store_engine, self._get_sequence()),
+                partial(self._hold_engine, scored_index, self._get_sequence()),
             )
 
     def make_snapshot(self) -> Snapshot | None:
@@ -163,7 +170,7 @@ class AppliedState:
 
     def restore_engine(self) -> None:
         """Rebuild the engine from the last checkpoint and the committed readings."""
-        self._snapshot, self._is_snapshot_requested = None, False
+        self._snapshot, self._is_snapshot_requested, self._held_engine = None, False, None
         engine = self._extend_engine(self._engine, self._get_sequence())
         self._scorer.restore(engine, self._get_sequence(), self.ledger.time_s)
 
@@ -210,6 +217,15 @@ class AppliedState:
     def _build_fields(self, engine: EngineCheckpoint) -> SnapshotFields:
         decision = None if self.last_decision is None else encode_decision(self.last_decision)
         return self.ledger.export_state(), encode_engine_checkpoint(engine), decision
+
+    def _hold_engine(self, scored_index: int, sequence: int, engine: EngineCheckpoint) -> None:
+        self._held_engine = scored_index, sequence, engine
+        self._store_held_engine()
+
+    def _store_held_engine(self) -> None:
+        if self._held_engine is not None and self._held_engine[0] <= self.position.log_index:
+            (_, sequence, engine), self._held_engine = self._held_engine, None
+            self._store_engine(sequence, engine)
 
     def _store_engine(self, sequence: int, engine: EngineCheckpoint) -> None:
         """Write the last checkpoint again, with `engine`, which was exported at `sequence`."""
