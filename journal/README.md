@@ -248,7 +248,7 @@ Most of these are fixed. The [known issues](../docs/known-issues.md#defects) lis
 - [A departed stack's alarm stays beside a real source](bug-stack-alarm-stays-beside-source.md)
 - [A stack passed for a calibration source's removal, and alarmed as it left](bug-stack-taken-for-removal.md)
 - [Strong sources that arrived seconds apart left a ghost, or ended while they stood](bug-staggered-strong-sources.md)
-- [Late readings list a standing source again, as a past source (open)](bug-standing-source-listed-as-past.md)
+- [Late readings list a standing source again, as a past source (two causes fixed)](bug-standing-source-listed-as-past.md)
 - [A standing source's strength drifted over a day (not reproduced)](bug-strength-drifts-over-a-day.md)
 - [A region stayed `undecided`, without a location, after an acceptance](bug-strong-accepted-source.md)
 - [Strong sources that arrived together were one incident between them](bug-strong-sources-fitted-as-one.md)

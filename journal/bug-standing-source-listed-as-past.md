@@ -1,4 +1,4 @@
-# Late readings list a standing source again, as a past source (fixed after a snapshot)
+# Late readings list a standing source again, as a past source (two causes fixed)
 
 **Found by** a run at full size: 4 of 70 `past_source` decisions gave a second id to a source that was already listed. In the one that was read closely,
 the standing source's `first_s` had moved from 2,104 to 2,204 s, and the new incident covered 2,113 to 2,199 s at the same point.
@@ -19,3 +19,8 @@ so a finding from before that matches nothing. With the trails copied into the s
 Any other cause of the full-size cases is unknown.
 
 **Test.** `tests/engine/test_backfill_after_snapshot.py`, whose case with a snapshot failed before.
+
+**A second cause: another source's positions in the trail.** An accepted source was listed again in two live runs, and in 2 of about 40 small sites with a brief source in the same outage.
+The rerun's finding of that brief source, 64 m away, matched the incident, and its positions were added to the incident's trail. In each second a trail counts only for the nearest finding, which was now that one.
+The standing source's own finding then matched nothing, and got a new id. A finding that does not replace the incident's track now adds only the seconds that the trail lacks.
+`tests/engine/test_accepted_backfill.py` failed before. The brief source still counts as that incident, and the full-size run has not confirmed the fix.

@@ -47,6 +47,17 @@ def extend_trail(trail: list[Segment], segment: Segment, spacing_m: float) -> No
     del trail[:-MAX_SEGMENT_COUNT]
 
 
+def list_missing_parts(trail: Sequence[Segment], segment: Segment) -> list[Segment]:
+    """Return the parts of `segment` in whose seconds `trail` has no position."""
+    times_s = np.arange(segment.first_s, segment.last_s + 1)
+    is_missing = np.ones(len(times_s), bool)
+    for known in trail:
+        is_missing &= (times_s < known.first_s) | (times_s > known.last_s)
+    edges_s = segment.first_s + np.flatnonzero(np.diff(is_missing, prepend=False, append=False))
+    spans = edges_s.reshape(-1, 2).tolist()
+    return [segment._replace(first_s=first_s, last_s=end_s - 1) for first_s, end_s in spans]
+
+
 def get_span(trail: Sequence[Segment]) -> Span:
     first_s, last_s = min(item.first_s for item in trail), max(item.last_s for item in trail)
     return first_s - MARGIN_S, last_s + MARGIN_S + 1

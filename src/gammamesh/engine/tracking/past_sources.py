@@ -12,7 +12,12 @@ from gammamesh.engine.detection.classifier import PEAK_REACH
 from gammamesh.engine.detection.rerun import Finding, Rerun
 from gammamesh.engine.geometry import Geometry
 from gammamesh.engine.incidents.lifecycle import Event, Incident, State, apply_event
-from gammamesh.engine.incidents.trails import extend_trail, get_span, measure_mismatches
+from gammamesh.engine.incidents.trails import (
+    extend_trail,
+    get_span,
+    list_missing_parts,
+    measure_mismatches,
+)
 from gammamesh.engine.parameters import PARAMETERS
 from gammamesh.engine.tracking.track import Track, TrackState
 from gammamesh.engine.tracking.tracker import FRINGE_SHARE, is_late
@@ -52,11 +57,15 @@ class PastSources:
         changes, span = list(rerun.list_changes(finding)), (rerun.first_s, rerun.state.time_s + 1)
         # An incomplete finding is adopted as an ended track, which must not replace a live one.
         is_adoptable = finding.is_complete or incident.live_track is None
+        segments = finding.incident.trail
+        if not _is_replaceable(incident, finding):
+            # A second position in one second would take the match from the incident's own source.
+            segments = [part for s in segments for part in list_missing_parts(incident.trail, s)]
         if finding.best is not None and is_adoptable and _is_replaceable(incident, finding):
             self._replace_track(incident, finding, changes, span)
         elif finding.is_complete:
             self._add_unknown_parts(incident.track, changes, span)
-        for segment in finding.incident.trail:
+        for segment in segments:
             extend_trail(incident.trail, segment, self._spacing_m)
 
     def _may_be_known_later(self, finding: Finding) -> bool:
