@@ -87,7 +87,7 @@ between 30 and 250 s of age gave 137 of 160 lone sources in time, against 136 (`
 counters that step up then alarmed, against 10, and groups of five broke their limit. It is in `experiments/two_faults_deadline.patch`.
 
 On fresh seeds the ratio is 96.7% ([figures](../docs/detection-figures.md#threats-among-other-sources)). What is left: faint threats are in time in 37 of 75 trials against the oracle's 48,
-and twice as many threats are missed for good. Those that were traced had evidence that levelled off below the threshold, mostly in rain. Wrong incidents were not worked on, and have nearly doubled since 0.4.0.
+and twice as many threats are missed for good. Those that were traced had evidence that levelled off below the threshold, mostly in rain. Wrong incidents had nearly doubled since 0.4.0.
 
 ## Wrong incidents
 
@@ -108,3 +108,7 @@ What failed, and wrong guesses:
 * Requiring the plain counts to show every source of the scene. Those beside a strong source have -0.6 to 2.7 nats against them, and two faint ones that the classifier had taken for a ship have only 3 in favor. Both are exempt.
 * A shorter window of coincidence alone. The ghosts came a minute later, because the scene aligns the onset of a slow drift with any other change.
 * Not tried: refitting a path without the standing source that was found beside it. That is the test which the fifth row needs.
+
+On 44 fresh seeds from 5510000, 9ae4eaa has 21 wrong incidents in 58.7 region-hours: 0.36 an hour (95% bounds: 0.22 to 0.55), against 0.56 before and 0.30 for 0.4.0, each on other seeds. **So 0.4.0's level is not shown.**
+They are 8 duplicates, 6 stale, 4 misplaced and 3 ghosts. On the 43 seeds that the oracle finished, 284 of 344 threats alarm in time against its 291. The run was stopped for lack of CPU, short of the gate's 1,000 threats.
+The four that were traced were standing tracks beside a moving source, or left behind by one. `tests/known_issues/test_open_working_port.py` has such a case.
