@@ -33,8 +33,8 @@ Sites of 10 that were `clear` over 4 cps that arrived 14 s after a removal at th
 
 What is left are net drops of under about 4 cps, which pass for a stack or for nothing. In 5020327, 5.1 cps replaced 5.2 cps after 15 s: afterwards the six nearest detectors were within 0.7 cps of their calibration.
 The gap lowered one detector by 44%, and no other by more than 2.5 standard deviations, as a vehicle or a counter's dropout would. A test of such dips was not built, because it would list every truck that halts beside a detector.
-In 5020157 the first 14 s were deeper than the lasting drop by 4.4 to 5.2 standard deviations, but so is the arrival of a stack with its carrier. With the `fixed` ground truth that drop passes for a stack, and is still `clear`.
-Both are the documented limit that a weak source in the calibration is background.
+In 5020157 the first 14 s were deeper than the lasting drop by 4.4 to 5.2 standard deviations, but so is the arrival of a stack with its carrier. So no test of those seconds was built either: the item covers that seed on both ground truths.
+The rest is the documented limit that a weak source in the calibration is background.
 
 **Open.**
 - The table predates `bug-stack-taken-for-removal.md`'s partial returns. After a removal of 10 cps, a source of 4 cps is now usually `undecided`.
