@@ -44,3 +44,26 @@ The largest single cost, 22%, was quadratic: each decision looked at every liste
 Two more scans of all open incidents ran for each decision, for known sources that did not exist. The rest is flat, and half of it is the radio link.
 
 The question for one more run: with those scans gone, and a core of its own, does a desk keep up with the same counts?
+
+It did, at 90 to 100% of a core and about 90 decisions a second, with no dropped datagram and at most 3 regions with `no_quorum` after the start. That run also had a faster desk machine with eight cores, and no consoles, so
+I cannot say how much the change gave by itself. The second desk was restarted during it, with the next change.
+
+## Commits and the GIL
+
+The store's thread ran one statement for each row, and each waited for the GIL again. Beside a busy event loop, a commit of 500 rows took 1.02, 0.15 and 0.47 s. With up to 240 rows in one statement, it took 0.11, 0.09 and 0.09 s.
+On one core there is no difference, so my first measurement showed nothing.
+
+## The result: the target is missed
+
+| 50,000 detectors, one run each; p50 / p99 (ms) | Consoles | Phones | Cores of both desks |
+|---|---|---|---|
+| The whole overview, 660 s | 118 / 534 | None | 1.05 |
+| Changes, and 200 phones, 540 s | 74 / 341 | 26 / 193 | 0.95 |
+| The same, with the later changes above, 660 s | 99 / 490 | 56 / 325 | 1.09 |
+
+I had expected the changes alone to reach 250 ms. They made room for the phones and the browser, but the desk is as busy as before. The last row is worse than the second. It ran longer, with more incidents and another seed,
+and the VM lost 10% of its time to its host; I did not repeat it, so a loss from the later changes is not excluded.
+
+**What stands in the way.** The desk with the screens used 0.66 cores in the second run, on one event loop, and queues form at that load. By its profile, 21% rebuilt the overview, most of it the 500 statuses and the conditions,
+and 6% selected and encoded the changes. About 15% was the HTTP stack, for 400 requests a second, and 12% the radio link. No single function had over 3% of its own. A console also pauses for up to 100 ms between two requests.
+One pushed stream of changes for all screens would remove the requests and that pause. The browser's own delay on an idle machine was not measured; `benchmarks/desk_load.py` reports it as `painted`.

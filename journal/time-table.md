@@ -298,3 +298,139 @@ The last two fault runs were never checked against the promises, and one machine
 2. Does a desk serve 20 consoles and 200 phones within 250 ms under the real decisions of 50,000 detectors?
 3. Do delay, bytes and CPU for each region agree within 20% at 2,000, 50,000 and 200,000 detectors?
 4. At 10% loss in a storm, do the regions now keep their quorum when one replica of each returns?
+
+## The third table: commit 38667471, seed 5750400, 2% loss, no fault
+
+It lasted 660 s. Twenty consoles and 200 phones polled the second desk. The node hosts were 40 to 59% busy.
+
+Time to alarm in seconds: 200 sources, of which 186 were found.
+
+|  | p50 | p90 | p99 | Last | Least |
+| --- | --- | --- | --- | --- | --- |
+| **Appearance to the desk's client** | 41 | 121 | never | never |  |
+| **Limit**: oracle and least transport | 26 | 64 | 105 | 117 |  |
+| Ratio to its limit: 120 alone | 1.31 | 2.91 | never | never |  |
+| The same: 80 beside traffic | 2.01 | never | never | never |  |
+| counting, of the found | 36 | 94 | 213 | 276 |  |
+| the oracle's, of the same | 24 | 63 | 104 | 116 |  |
+| mesh | 0.82 | 0.90 | 1.43 | 1.76 | 0.38 |
+| scoring | 0.72 | 1.32 | 1.67 | 1.73 | 0.00 |
+| commit | 1.28 | 2.36 | 5.67 | 5.72 | 0.59 |
+| report | 0.54 | 0.93 | 2.32 | 2.80 | 0.12 |
+| desk | 0.01 | 0.03 | 0.06 | 0.06 | 0.00 |
+| **Transport**, these five | 3.49 | 4.92 | 8.51 | 8.63 | 1.09 |
+
+Transport of all 6,783 decisions, in seconds.
+
+|  | p50 | p90 | p99 | Last | Least |
+| --- | --- | --- | --- | --- | --- |
+| mesh | 0.81 | 0.86 | 1.37 | 2.82 | 0.38 |
+| scoring | 0.35 | 1.01 | 1.51 | 1.94 | 0.00 |
+| commit | 1.13 | 2.00 | 3.54 | 8.55 | 0.59 |
+| report | 0.52 | 0.90 | 2.31 | 5.66 | 0.12 |
+| desk | 0.01 | 0.03 | 0.06 | 0.38 | 0.00 |
+| **Transport**, these five | 2.94 | 4.45 | 6.57 | 15 | 1.09 |
+
+Seconds from the end of a second until that share of the regions had passed a stage, as the median over the seconds; then over all region-seconds.
+
+|  | Half | 90% | 99% | Last | All: p50 | All: p90 | All: p99 | All: Last |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| appended | 0.81 | 0.84 | 1.36 | 1.82 | 0.81 | 0.84 | 1.38 | 5.81 |
+| scored | 0.88 | 2.06 | 7.57 | 16 | 0.86 | 1.93 | 8.36 | 38 |
+| committed | 1.46 | 2.15 | 3.21 | 4.86 | 1.46 | 2.17 | 3.26 | 14 |
+| finished | 1.49 | 2.59 | 7.57 | 16 | 1.49 | 2.58 | 8.38 | 38 |
+
+Percent of the time in which a node's resources were busy. It has 0.125 cores.
+
+|  | Mean | p50 | p90 | p99 | Last |
+| --- | --- | --- | --- | --- | --- |
+| Leaders: engine | 23 | 16 | 57 | 76 | 78 |
+| Leaders: other CPU | 12 | 12 | 14 | 14 | 15 |
+| Leaders: all CPU | 35 | 28 | 69 | 89 | 90 |
+| Leaders: radio | 48 | 47 | 55 | 66 | 89 |
+| Leaders: disk | 1.13 | 1.07 | 1.73 | 2.30 | 2.89 |
+| Followers: engine | 11 | 7.07 | 26 | 50 | 62 |
+| Followers: other CPU | 11 | 10 | 12 | 13 | 16 |
+| Followers: all CPU | 22 | 18 | 37 | 64 | 76 |
+| Followers: radio | 62 | 60 | 80 | 89 | 94 |
+| Followers: disk | 0.58 | 0.52 | 0.90 | 1.35 | 1.90 |
+
+Percent of the leaders' time, by what their oldest unfinished second waited for.
+
+| Regions | computing | disk | sending | followers | mesh | counting |
+| --- | --- | --- | --- | --- | --- | --- |
+| The fastest 90% | 20 | 1.10 | 27 | 21 | 30 | 0.00 |
+| The others | 77 | 0.50 | 11 | 6.44 | 5.18 | 0.00 |
+
+The last alarms.
+
+| Region: source | Oracle | Counting | Transport | Longest phase | Disturbed | Leader's engine, % | Its CPU, % | Its radio, % | Busiest radio, % | Unlogged, s | Leaders | Host's slowness | Strongest traffic, cps |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 130: (4325, 3914) from 2119 | 30 | never | never |  | yes | 73 | 85 | 67 | 93 | 8 | 1 | 1.00 | 141 |
+| 27: (863, 2092) from 2274 | 18 | never | never |  | yes | 79 | 91 | 62 | 91 | 52 | 1 | 1.00 | 2371 |
+| 15: (748, 1675) from 2122 | 73 | never | never |  | yes | 69 | 82 | 48 | 90 | 7 | 1 | 1.06 | 128 |
+| 26: (1000, 1997) from 2115 | 59 | never | never |  | yes | 77 | 90 | 56 | 91 | 75 | 1 | 1.06 | 2371 |
+| 389: (1219, 7737) from 2249 | 42 | never | never |  | no | 59 | 73 | 49 | 71 | 6 | 1 | 1.07 | 85 |
+| 401: (2142, 7579) from 2145 | 21 | never | never |  | yes | 78 | 90 | 60 | 87 | 8 | 1 | 0.65 | 42 |
+| 11: (503, 395) from 2115 | 27 | never | never |  | yes | 68 | 81 | 58 | 78 | 14 | 1 | 0.55 | 869 |
+| 26: (1020, 1833) from 2236 | 52 | never | never |  | yes | 75 | 88 | 56 | 90 | 75 | 1 | 1.06 | 2371 |
+| 26: (855, 1903) from 2185 | 33 | never | never |  | yes | 76 | 89 | 56 | 90 | 75 | 1 | 1.06 | 2371 |
+| 142: (4671, 4201) from 2221 | 19 | never | never |  | yes | 72 | 86 | 88 | 91 | 13 | 1 | 1.02 | 132 |
+| 138: (4699, 2661) from 2272 | 39 | never | never |  | yes | 77 | 90 | 61 | 89 | 8 | 1 | 1.00 | 14 |
+| 90: (3301, 915) from 2183 | 116 | never | never |  | no | 34 | 46 | 47 | 63 | 25 | 1 | 1.00 | 0 |
+
+The last regions.
+
+| Region | Mean delay, s | Leader's engine, % | Its CPU, % | Its radio, % | Busiest radio, % | Unlogged, s | Leaders | Host's slowness | Strongest traffic, cps |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 354 | 7.70 | 77 | 89 | 63 | 75 | 9 | 1 | 0.55 | 108 |
+| 26 | 6.73 | 77 | 90 | 56 | 91 | 75 | 1 | 1.06 | 2371 |
+| 27 | 5.97 | 78 | 90 | 66 | 90 | 52 | 1 | 1.00 | 2371 |
+| 223 | 5.76 | 60 | 74 | 58 | 78 | 9 | 1 | 1.07 | 20 |
+| 142 | 5.60 | 69 | 82 | 89 | 92 | 15 | 1 | 1.02 | 132 |
+| 11 | 5.46 | 67 | 80 | 58 | 78 | 14 | 1 | 0.55 | 869 |
+| 1 | 5.40 | 66 | 79 | 55 | 73 | 14 | 1 | 1.07 | 737 |
+| 318 | 4.86 | 63 | 77 | 58 | 89 | 53 | 1 | 1.24 | 56 |
+| 119 | 4.78 | 77 | 91 | 54 | 84 | 7 | 1 | 1.24 | 40 |
+| 12 | 4.68 | 76 | 88 | 63 | 86 | 17 | 1 | 1.00 | 869 |
+| 39 | 4.19 | 77 | 88 | 55 | 83 | 11 | 1 | 0.65 | 107 |
+| 238 | 4.02 | 63 | 77 | 59 | 77 | 7 | 1 | 1.07 | 55 |
+
+No decision was wrong. No region lagged for good: the slowest one's mean delay is 7.7 s, against 93 s in the second table. The nodes scored 1,010 readings per CPU-second.
+
+**What stands in the way** of twice the limit:
+
+1. **Counting beside traffic.** The median is now 1.6 times its limit, and the p90 1.9 times. The p99 is infinite, because 14 threats were missed. Of the 12 listed, 10 were beside traffic, and 11 had a leader with over 70% of its CPU share in use.
+   I again did not separate the statistics from the searches that a busy leader shortens. With 8 replicas sharing a whole core, so that a busy one can borrow, another seed still missed 11 of 200, which points at the statistics.
+2. **Transport** is 3.5 s against 1.1 s, as before. It is 9% of the median delay.
+3. **The radio in the busiest regions.** Where a threat was missed, the busiest node mostly sent for about 90% of the time. That is also what makes a catch-up slow there.
+
+The last work on the engine's and the protocol's CPU moved a region's cost here from 101 to 98 ms a second, on different seeds and hosts. Busy leaders probably spend what is saved on reruns, which were half of their profile before.
+
+## Faults, checked
+
+Each region lost one replica for 35 s, as above. Each column is one run, and the first two have a twin without faults on the same counts.
+
+| | 4041f5fa, 2% loss | 38667471, 2% loss | 10% loss and a storm, with the changes of 972a9d09 |
+|---|---|---|---|
+| Seed | 5750100 | 5750400 | 5750300 |
+| Acknowledged readings; lost | 32.7 M; 0 | 32.7 M; 0 | 32.0 M; 0 |
+| Regions with unacknowledged readings at the end | 0 | 0 | 153 |
+| Threats found, and in the twin | 188; 184 | 185; 186 | 102 |
+| An alarm's delay against the twin, p50 / p90 / p99 (s) | 1.6 / 18 / 140 | 1.2 / 12 / 52 | |
+| Most regions at once with `no_quorum`, in samples 10 s apart | 22 | 9 | 158 |
+| Caught up after over 300 s: power loss, of 250; empty disk, of 125 | 5; 10 | 0; 3 | 26; 89 |
+| False alarms; sources with two ids; other violations of safety | 0; 0; 1 | 0; 0; 0 | 2; 1; 5 |
+
+- **Most missed deadlines of the first run were late news.** By the nodes' traces, every replica had its log back within 155 s of a power loss. But the leader's health report waited behind the snapshot for up to 200 s. It is now urgent.
+- **`clear` with a covered share of 0**, for 5 s in one region of the first run: a new leader reported its health before its engine had finished a second. The desk now keeps the decision's coverage then.
+  I inferred the empty report from the code, since the history does not record a report's coverage.
+- **A second id** in the first run's twin, from a past source on top of a standing one, in 4 of 70 past sources of that pair. The last pair had none for an undisturbed threat.
+- **The storm run** found [a checkpoint with overwritten readings](bug-checkpoint-keeps-overwritten-readings.md), and an `IndexError` in one region at a failover: the test of a source's end read a second that the engine had not scored yet.
+  One of its false alarms had flat true counts, and is unexplained. The other was a ghost 310 m from a hotspot.
+- **The checker is wrong in rain.** It subtracts the dry background, so it calls 59 missed threats of the storm run "detectable". It also takes a learned yard for lost coverage, as in the earlier run 2. Neither rule is changed.
+- No transmitter exceeded its budget in these five runs.
+- **Return to `clear` is slow after a fault.** Of 149 regions that were `clear`, 7 were 30 s later, and 18 after 330 s, against 58 in the twin. Nearly all others said `gathering_evidence`. I did not trace it.
+- The threat-by-threat difference has no control: two runs without faults on the same counts would also differ, as the 16 earlier alarms suggest.
+
+The three sizes are in [docs/scale.md](../docs/scale.md), and the desk's limits in [desk-at-scale.md](desk-at-scale.md).
