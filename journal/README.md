@@ -129,9 +129,9 @@ Its figures and module names are those of its day, and the [manual](../README.md
 - [Reference methods: making the comparison hard to win](reference-methods.md)
 - [The deterministic simulation](simulation.md)
 - [The history checker](history-checker.md)
-- [The independent check of the promises](promise-check-0.5.0.md)
 - [Launcher and simulated site time](launcher.md)
 - [CI stages side by side](ci-stages.md)
+- [The independent check of the promises, for 0.5.0](promise-check-0.5.0.md)
 
 ## Defects
 
