@@ -49,7 +49,7 @@ The figures are from single simulated runs on seeds that I tuned on, from 565020
 
 ## What still stands in the way
 
-At full size, the same fault now leaves at most 113 regions without a quorum, and 42 after 290 s. The surviving radios stay at 183 to 187 B/s. An empty disk then needs 341 s at the median.
+At full size, the same fault now leaves at most 113 regions without a quorum in samples 30 s apart (158 in those of 10 s), and 42 after 290 s. The surviving radios stay at 183 to 187 B/s. An empty disk then needs 341 s at the median.
 
 - A leader with one follower has about 50 B/s left for a catch-up, and 35 s of absence cost about 6 kB at 10% loss: 3 for the entries, and the rest for counts, lost broadcasts and repeats.
 - A lost entry stops commits for 4 to 6 s, since its report, its repair and perhaps a request for counts each wait behind a frame. Repeating every entry would cost 55 B/s.
