@@ -104,6 +104,21 @@ replay, which includes the engine.
 The keys of one second differ only above bit 40. Python hashes an integer to itself, so they all start
 at one slot of a hash table, and a `set` probes dozens of slots for each.
 
+### The live result
+
+The same three sites after these changes and the engine's (aa39996b), on other seeds and another idle machine,
+alternating with the baseline (7867cac):
+
+| | Baseline | After |
+|---|---|---|
+| Main job | 13,747; 11,367; 13,719 | 4,281; 3,998; 4,356 |
+| No sources | 14,639; 12,363; 14,647 | 5,247; 4,912; 5,597 |
+| One replica each | 5,084; 4,391; 5,061 | 3,018; 2,895; 3,194 |
+
+The medians are 4 to 8% above those before, but the ranges overlap, so these runs alone show no gain.
+The main job is at 0.31 times the baseline. Runs of 150 s against 0.4.0 (b3c61c53) gave 0.70 times its rate for
+the main job and 0.68 without sources ([performance](../docs/performance.md)).
+
 ### What did not help, and wrong guesses
 
 - I expected 25 to 30% from these changes, and got 8%. A sampling profile charges a cache miss to the
@@ -117,10 +132,11 @@ at one slot of a hash table, and a `set` probes dozens of slots for each.
 ### What stands in the way
 
 The target was twice the baseline's rate for the main job, and 4.5 times 0.4.0's without sources, which
-is 2.6 ms a region-second. The engine alone takes over twice that without sources, and about half of the
-main job. Compiled as it is, the protocol gains an eighth, so the interpreter's dispatch is not the main
+is 2.6 ms a region-second. The engine alone takes about twice that without sources, and more beside them.
+Compiled as it is, the protocol gains an eighth, so the interpreter's dispatch is not the main
 cost. The cost is the objects that each frame touches in five layers, and their cache misses: the
 same replica takes about 1.7 times as long in a process of its own, which wakes 23 times a second.
+I infer the misses from these observations, since the machine has no hardware counters.
 
 Near the limit, a process would have to keep all its links and ledgers in arrays, and handle one tick's
 frames in one kernel. That kernel could not call the AES and BLAKE2 libraries, and the detectors, which

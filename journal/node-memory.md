@@ -48,6 +48,7 @@ it, in case a caller is compiled later. Measured in one process after the warm-u
 | The engine imports fewer SciPy packages | | 88 | |
 | Unmap the clean pages of all libraries, not only LLVM's. About 24 MiB return as the node runs. | 93 | 88 | |
 
+A live node with one replica then had 130 MB, against 200 MB before and a target of 120.
 `malloc_trim` gained 1 to 2 MiB more, and was not kept. Hiding BLAS is gone: a kernel now uses it.
 
 The first version failed on an old cache entry. A kernel's stamp covered the modules that its own module

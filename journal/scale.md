@@ -26,7 +26,7 @@ was not repeated.
 
 ## What the scale runs showed
 
-The figures are in [docs/performance.md](../docs/performance.md).
+The figures were in `docs/performance.md` up to 603d5038. The current ones are in [docs/scale.md](../docs/scale.md).
 
 - I expected the desk to limit the scale. It uses 0.15 cores for 2,000 regions.
 - CPU per region follows the packing, not the site: 6.5 ms per region-second with 200 replicas a
