@@ -27,21 +27,22 @@ changed counts. Each of the 17 rules that should notice did.
 
 ## Live runs
 
-| | Run 1 | Run 2 | Run 3 |
-|---|---|---|---|
-| Commit | 4041f5fa | 4041f5fa | 94792f6e |
-| Seed | 5800002 | 5800003 | 5800004 |
-| Detectors; frame loss; seconds | 400; 2%; 1,260 | 196; 2%; 1,140 | 196; 10%; 1,020 |
-| Cores; their use after the first minutes | 1; saturated | 1; about 80% | 1; up to 74% |
-| Faults | 50 | 28 | 17 |
-| Acknowledged readings; of them lost, changed or on one disk | 457,273; 0 | 198,067; 0 | 192,518; 0 |
-| Statuses; of them stale, or not their decision's | 13,669; 0 | 6,666; 0 | 6,321; 0 |
-| Statuses without a majority; of them not `undecided` | 339; 0 | 238; 0 | 66; 0 |
-| Actions answered 200; of them lost | 206; 0 | 238; 0 | 180; 0 |
-| Threats; found; with a `clear` over them | 9; 9; 0 | 5; 5; 0 | 5; 5; 0 |
-| Highest minute of any transmitter, B/s | 197.6 | 200.1 | 200.9 |
+| | Run 1 | Run 2 | Run 3 | Run 4, the last |
+|---|---|---|---|---|
+| Commit | 4041f5fa | 4041f5fa | 94792f6e | 9bb1cc7e, the release's source |
+| Seed | 5800002 | 5800003 | 5800004 | 5800005 |
+| Detectors; frame loss; seconds | 400; 2%; 1,260 | 196; 2%; 1,140 | 196; 10%; 1,020 | 400; 2%; 900 |
+| Cores; their use after the first minutes | 1; saturated | 1; about 80% | 1; up to 74% | 2; up to 95% |
+| Faults | 50 | 28 | 17 | 32 |
+| Acknowledged readings; of them lost, changed or on one disk | 457,273; 0 | 198,067; 0 | 192,518; 0 | 356,077; 0 |
+| Statuses; of them stale, or not their decision's | 13,669; 0 | 6,666; 0 | 6,321; 0 | 10,651; 0 |
+| Statuses without a majority; of them not `undecided` | 339; 0 | 238; 0 | 66; 0 | 259; 0 |
+| Actions answered 200; of them lost | 206; 0 | 238; 0 | 180; 0 | 191; 0 |
+| Threats; found; with a `clear` over them | 9; 9; 0 | 5; 5; 0 | 5; 5; 0 | 8; 8; 0 |
+| Highest minute of any transmitter, B/s | 197.6 | 200.1 | 200.9 | 200.2 |
 
-Run 1 had too little CPU, so its missed deadlines say nothing about the product. Its answers still had to be right.
+Run 1 had too little CPU, so its missed deadlines say nothing about the product. Its answers still had to be right. Run 4 met its recovery deadlines, and ended with every
+reading on three disks. Its seed drew no empty, restored or corrupt disk, so only the earlier runs and the full-size histories cover those. The fix of the lost file was confirmed by its test alone.
 
 ## Histories of 50,000 detectors
 
@@ -73,16 +74,17 @@ All three histories predate the fixes 6c9ed724 and 93e760ec.
 |---|---|---|
 | A file that a phone sent again to the other desk was answered 200, and then lost with one disk. | Twice in run 2 | [Fixed](bug-repeated-upload-lost.md) |
 | A backfill listed an accepted source again, under a new id. | Runs 1 and 2 | Fixed in 93e760ec, for the case of `tests/engine/test_accepted_backfill.py`. The two live cases were not replayed with the fix. |
-| `audit` disputed the location of an intact, true alarm among moving sources. | 4 of 24 audits | Three pass since 897fda2c. The fourth is `tests/known_issues/test_open_audit_dispute.py`. |
+| `audit` disputed the location or strength of an intact alarm among moving sources. | 4 of 16 audits before 897fda2c, and 2 of 16 since | Open. Three of the first four now pass. The fourth is `tests/known_issues/test_open_audit_dispute.py`. |
 | A node with an empty disk had not caught up after 380 s, and its region's backlog fell by only 15 readings a second. The region had three changing incidents. | Run 2 | Open. Decisions no longer cross the air twice during a catch-up, but full-size runs still exceed 300 s. |
 | A new reading was acknowledged only 45 s after a node was cut off, at 10% loss. | Run 3 | Open, as [recovery at 10% loss](../docs/reliability.md#faults-and-their-cost) |
-| An evidence package was incomplete after its 110 s, and said so. Archive reads timed out after 120 s. | 18 of 20 packages; 3 reads in runs 2 and 3 | A limit: a busy region has little idle air time. |
-| A threat among traffic had a second id. One first location was 36 m off. Two healthy detectors were named faulty; one was beside a passing source. | Once in each run; run 2; run 1 | Known issues |
+| An evidence package was incomplete after its 110 s, and said so. Archive reads timed out after 120 s. | 24 of 26 packages, two of them in a short trial run; 6 reads in runs 2 to 4 | A limit: a busy region has little idle air time. |
+| A threat among traffic had a second id. One first location was 36 m off. Two healthy detectors were named faulty; one was beside a passing source. | Once in each of runs 1 to 3; run 2; run 1 | Known issues |
 | While a desk refilled an empty disk, a status omitted an open incident for a minute, and a closed incident was listed as active for 10 s. | Run 2 | As documented: both answers were marked incomplete. |
 | An event stream was silent for 4 s, where 2 s are promised. TAK markers paused for 13 s. A region logged an `evidence_gap` of 9 s without a fault of its nodes. | Run 2 | Not traced. The core was 80 to 90% busy. |
+| A desk logged a traceback when a phone gave up on a request during the desk's pause. | Run 4 | Open, and harmless: `read_body` does not catch `ClientDisconnect`. The phone's repeat was stored once. |
 
 Three rules of the checker were wrong, and were corrected after run 1. An incomplete status may be ahead of its stream. A desk that refills may delay an escalation, and leave markers to its peer.
-A known source's notification is `Monitor`, not `AllClear`. The manual says the first two, and the third is in `cap.py`. Archive reads were made rarer after run 1, since they filled the idle air time.
+A known source's notification is `Monitor`, not `AllClear`. The manual says the first two, and the third is in `cap.py`. In run 1, the desks' reports differed in one moving source's position, since they were read one after the other. Archive reads were made rarer after run 1, since they filled the idle air time.
 
 ## Earlier bugs
 
@@ -96,7 +98,7 @@ Each of 92 scripts shows one bug that was reported against an earlier commit. Al
 | A dead node, a dead desk and a reboot stop a region | Fails, as does 0.4.0. It is a known issue. |
 | Two releases in one region | Fails by design: they refuse each other. |
 
-Short of CPU, one of the six also left a region in alarm after its border sources had been accepted.
+On the release's source, 16 scripts near its changes to consensus, backfill and the desk ran again, and all passed. Short of CPU, one of the six also left a region in alarm after its border sources had been accepted.
 
 
 ## Promises since commit 2287582
@@ -118,7 +120,7 @@ Rain, faulty counters, `resume`, stolen keys, plan revisions, input files and th
 | K2 | Markers are renewed every 4 s, also after the server's outage | Held, but for two pauses of 13 s |
 | K3 | A marker's type follows the disposition, and a closed incident's goes stale | Held |
 | I1 | A threat is not called harmless, unless a harmless source gives most of the excess | Held |
-| I2 | An incident near spectrometers gets a class, also if a desk fails | Held, except for 4 of 18 in the saturated run |
+| I2 | An incident near spectrometers gets a class, also if a desk fails | Held, except for 4 of 18 in the saturated run, and one in run 4 that was open for under two minutes |
 | I3 | Both desks hold the same class, and it changes no decision | Held |
 | I4 | A known source with a required class explains no visit of another class | Held |
 | I5 | `identify` reads the listed formats, refuses cut files, and has the stated rates | Not exercised |
