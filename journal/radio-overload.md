@@ -47,6 +47,15 @@ The figures are from single simulated runs on seeds that I tuned on, from 565020
 - `chaos` gives a region a fault every 100 s, but allows 300 s for a catch-up. With one radio the two overlap, and a failover was held to 10 s while the only other replica was still empty.
   The checker now measures from the end of the other fault, and counts every case that this excuses.
 
+## Results on fresh seeds
+
+[The manual](../docs/reliability.md#the-radios-targets) has today's figures, from two trials. Against [the four trials before](one-radio-results.md), a backfill takes 161 and 178 s in place of 211 to 241.
+The other targets did not move beyond the noise: the slowest failover at 10% loss took 17.3 s (17.4), so the 13.4 s on my tuning seeds was luck. A reading costs 31.7 B (31.4).
+One hotspot's backlog at 10% loss lasted 277 s in place of 563 (seed 5650100). Ten incidents with 35% of the seconds missing cost 0 to 2 s of confirmation in six runs, where one had cost 24.
+One empty disk's archive took 644 s to repair, against 445 to 456 in three runs before. I have not found out whether these changes caused that.
+
+The 17% and the 6.4% above are not like for like, since the first run had the whole engine. The full-size runs are the fair comparison.
+
 ## What still stands in the way
 
 At full size, the same fault now leaves at most 113 regions without a quorum in samples 30 s apart (158 in those of 10 s), and 42 after 290 s. The surviving radios stay at 183 to 187 B/s. An empty disk then needs 341 s at the median.
