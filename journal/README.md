@@ -16,6 +16,7 @@ Its figures and module names are those of its day, and the [manual](../README.md
 - [Faint sources beside a strong one](companions.md)
 - [Two faint sources that arrive together](pairs.md)
 - [Pulsed sources, and periodic interference](pulses.md)
+- [The false-alarm rate of 0.5.0](false-alarm-rate.md)
 - [Motion as a hypothesis](paths.md)
 - [Tracking: one incident for one source](tracking.md)
 - [One lifecycle for incidents](incident-lifecycle.md)

@@ -134,3 +134,13 @@ def test_periodic_interference_in_adjacent_counters_is_no_source(
     if any(has_report(seed, 0) for seed in seeds):
         pytest.fail(f"the control, with excess_cps=0, has an entry in `{field_name}`")
     assert [seed for seed in seeds if has_report(seed, excess_cps)] == []
+
+
+@pytest.mark.parametrize("seed", [5902013, 5902022, 5902054])
+def test_bursts_on_a_long_cable_with_gaps_raise_no_alarm(seed):
+    site = SyntheticSite(3000, seed)
+    offsets_m = np.abs(site.points[:, 0] - site.generator.uniform(60, 330))
+    slots = site.generator.choice(np.argsort(offsets_m)[:12], 8, replace=False)
+    for first_s in range(ONSET_S, site.end_s - 5, 150):
+        site.rates[first_s : first_s + site.generator.integers(1, 6), slots] *= 22
+    assert list_incidents(site.replay()[1]) == []

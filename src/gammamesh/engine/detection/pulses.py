@@ -157,6 +157,7 @@ class PulseReviewer:
         if item is None or item.has_alarmed:
             return
         is_corroborated = fault_margin >= thresholds.corroboration + thresholds.offset
+        is_corroborated &= _is_explained(series, candidate.template)
         if is_corroborated or not items:
             item.cause = Cause.POSSIBLE_SOURCE if is_corroborated else Cause.DETECTOR
         min_margin = max(Yards(self._geometry, state).get_margin(candidate.template), RIVAL_ODDS)
@@ -224,6 +225,17 @@ class PulseReviewer:
 
     def _is_near(self, point: Point, other: Point) -> bool:
         return math.dist(point, other) < ITEM_REACH * self._geometry.spacing_m
+
+
+def _is_explained(series: _Series, template: Floats) -> bool:
+    """Return whether a source of shape `template` explains more of `series` than it leaves.
+
+    Counters on one cable pulse together far beyond a source's reach, in patterns that no rival has.
+    """
+    scores, weights = series.sums[:, series.sums[1] > 0]
+    shape = template[series.sums[1] > 0]
+    explained = (scores @ shape) ** 2 / (weights @ shape**2 + 1e-30)
+    return bool(explained > (scores**2 / weights).sum() - explained - len(scores))
 
 
 def _time_bursts(counts: Counts, rate_cps: float, dispersion: float) -> Flags:
