@@ -21,6 +21,7 @@ from tests.engine.synthetic import START_S, SyntheticSite
 OPEN_M, ACCEPTED_M, REMOTE_M = (80.0, 90.0), (100.0, 300.0), (430.0, 200.0)
 ONSET_S, ACCEPTED_S, RECORDED_S = START_S + 100, START_S + 400, START_S + 500
 SCENARIOS = ("standing", "moving", "rain")
+"""Release 0.5.0 quarantines nothing in the last of these, so it also has the scenario `fault`."""
 MOVING_S, MOVING_M, SPEED_M_S = RECORDED_S - 60, (260.0, 20.0), 2.0
 """A source that crosses the region northwards, and is on its way when the state is recorded."""
 STACK_M, HOT_SLOT = (290.0, 330.0), 62
@@ -50,6 +51,8 @@ def build_site(scenario="standing"):
         site.rates[ONSET_S:, np.hypot(*(site.points - STACK_M).T) < 50] *= 0.75
         site.rates[ONSET_S + 100 :, HOT_SLOT] += 40
         site.add_shower(RECORDED_S - 150)
+    if scenario == "fault":
+        site.rates[ONSET_S + 100 :, HOT_SLOT] += 40
     return site
 
 

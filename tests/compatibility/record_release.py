@@ -2,10 +2,11 @@
 
     PYTHONPATH=RELEASE/src python tests/compatibility/record_release.py release-NAME.tar.xz
 
-Add `--first-release` for 0.1.0, which has no acceptances, logins or recurring known sources.
+Add `--first-release` for 0.1.0, which has no acceptances, logins or recurring known sources, and
+`--without-files` for any release before 0.5.0, which has no attachments or backups.
 
-The archive holds a stopped `up` directory, a deployment's plan directory, their inputs, and what
-the desk's API returned. Its keys and tokens protect nothing else.
+The archive holds a stopped `up` directory, a deployment's plan directory, their inputs, backups
+of a desk and a node, and what the desk's API returned. Its keys and tokens protect nothing else.
 """
 
 import argparse
@@ -59,6 +60,12 @@ detectors-0,detectors,127.0.0.1,21004,
 UP = "up --site site.csv --counts counts.npy --calibration-s 600 --config config.toml --nodes 3"
 PLAN = "plan site.csv plan --hosts hosts.csv --config config.toml --counts counts.npy"
 
+ATTACHMENTS = {
+    "handheld.csv": b"energy,counts\n" + b"".join(b"%d,40\n" % (3 * i) for i in range(1024)),
+    "Caf\u00e9.txt": bytes(range(256)),
+}
+BACKED_UP_NAMES = ("desk-0", "node-0")
+
 
 class Operator:
     """Calls the API of a running cluster's first desk."""
@@ -111,6 +118,14 @@ def accept_incident(desk, finding):
     desk.post_action(f"incidents/{incident['incident']}/accept", text=finding)
 
 
+def record_attachments(desk):
+    (threat,) = (item for item in desk.get_json("incidents") if item["disposition"] == "threat")
+    for name, content in ATTACHMENTS.items():
+        path, parameters = f"/api/incidents/{threat['incident']}/attachments", {"name": name}
+        parameters["operator"] = "Operator 1"
+        desk.client.post(path, params=parameters, content=content).raise_for_status()
+
+
 def record_acceptances(desk):
     """Continue with `EXTENDED_SCENARIO`, until its moving source is on its way."""
     limits = {"x_m": 230, "y_m": 40, "radius_m": 50, "max_strength_cps": 40, "expires_at": 1e11}
@@ -123,12 +138,15 @@ def record_acceptances(desk):
         )
     ]
     desk.post_action(f"logins/{desk.get_json('logins')[-1]['id']}/revoke")
+    shared_header = desk.client.headers["Authorization"]
+    desk.client.headers["Authorization"] = f"Bearer {logins[0]['token']}"
     desk.sleep_until(1100)
     accept_incident(desk, "Granite")
     desk.sleep_until(1130)
     desk.post_action(f"acceptances/{desk.get_json('acceptances')[0]['id']}/revoke")
     desk.sleep_until(1170)
     accept_incident(desk, "Granite, surveyed again")
+    desk.client.headers["Authorization"] = shared_header
     desk.sleep_until(EXTENDED_STOP_S)
     assert any(item["is_moving"] for item in desk.get_json("incidents"))
     return {
@@ -139,9 +157,12 @@ def record_acceptances(desk):
     }
 
 
-def operate_desk(desk, is_first_release):
+def operate_desk(desk, is_first_release, has_files):
     """Act as an operator, and return the API's last responses."""
-    responses = record_dispositions(desk) | ({} if is_first_release else record_acceptances(desk))
+    responses = record_dispositions(desk)
+    if has_files:
+        record_attachments(desk)
+    responses |= {} if is_first_release else record_acceptances(desk)
     keys = re.findall(r"/cap/([^\"<]+)", desk.client.get("/api/cap").text)
     return responses | {
         "records": desk.get_json("records")["records"],
@@ -153,7 +174,7 @@ def operate_desk(desk, is_first_release):
     }
 
 
-def record_release(directory, is_first_release):
+def record_release(directory, is_first_release, has_files):
     scenario = SCENARIO if is_first_release else EXTENDED_SCENARIO
     (directory / "scenario.json").write_text(json.dumps(scenario))
     (directory / "config.toml").write_text(CONFIG)
@@ -167,8 +188,11 @@ def record_release(directory, is_first_release):
             while not cluster_path.exists() and launcher.poll() is None:
                 time.sleep(0.1)
             responses = operate_desk(
-                Operator(json.loads(cluster_path.read_text())), is_first_release
+                Operator(json.loads(cluster_path.read_text())), is_first_release, has_files
             )
+            for name in BACKED_UP_NAMES if has_files else ():
+                backup = [*GAMMAMESH, "backup", f"backups/{name}", "--data", f"cluster/{name}"]
+                subprocess.run(backup, cwd=directory, check=True)
         finally:
             launcher.terminate()
     cluster_path.unlink()
@@ -184,7 +208,8 @@ if __name__ == "__main__":
     parser = argparse.ArgumentParser()
     parser.add_argument("archive")
     parser.add_argument("--first-release", action="store_true")
+    parser.add_argument("--without-files", action="store_true")
     arguments = parser.parse_args()
     with tempfile.TemporaryDirectory() as name, tarfile.open(arguments.archive, "w:xz") as archive:
-        record_release(Path(name), arguments.first_release)
+        record_release(Path(name), arguments.first_release, not arguments.without_files)
         archive.add(name, ".", filter=select_member)

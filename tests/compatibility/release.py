@@ -8,7 +8,7 @@ import msgspec
 
 from gammamesh.runtime.resources import PortAllocator
 
-RELEASES = ("0.1.0", "fcaf8eb", "2287582", "0.4.0")
+RELEASES = ("0.1.0", "fcaf8eb", "2287582", "0.4.0", "0.5.0")
 """The second and third release had the version 0.1.0 too, so they are named by their commits."""
 PLAN_HEADER = struct.Struct("<4sHI")
 

@@ -25,7 +25,7 @@ from tests.compatibility.record_engine_state import (
 )
 from tests.engine.synthetic import list_incidents
 
-each_release = pytest.mark.parametrize("release", ["fcaf8eb", "2287582", "0.4.0"])
+each_release = pytest.mark.parametrize("release", ["fcaf8eb", "2287582", "0.4.0", "0.5.0"])
 each_export = pytest.mark.parametrize("index", [FULL, COMPACT], ids=["full", "compact"])
 
 
@@ -90,11 +90,13 @@ def test_stored_background_reveals_an_arrival_and_a_departure(release, index):
     assert ended == [find_incident(logged, OPEN_M)]
 
 
-@pytest.mark.parametrize("release", ["2287582", "0.4.0"])
+@pytest.mark.parametrize(
+    ("release", "scenario"), [("2287582", "rain"), ("0.4.0", "rain"), ("0.5.0", "fault")]
+)
 @each_export
-def test_faulty_detector_stays_quarantined(release, index):
+def test_faulty_detector_stays_quarantined(release, scenario, index):
     """The state of fcaf8eb has no quarantine."""
-    monitor, _ = resume_release(release, "rain", index)
+    monitor, _ = resume_release(release, scenario, index)
     monitor.advance(RECORDED_S + 1)
     assert HOT_SLOT in monitor.get_health().quarantined_slots
 

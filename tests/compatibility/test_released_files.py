@@ -5,14 +5,17 @@ import json
 import math
 import shutil
 import subprocess
+from contextlib import closing
 from unittest import mock
 
 import httpx
+import msgspec
 import numpy as np
 import pytest
 
 from gammamesh.cli.node import select_runner
 from gammamesh.desk.client import DeskClient, DeskError, parse_events
+from gammamesh.desk.store.database import open_store
 from gammamesh.engine import RegionMonitor
 from gammamesh.model.address import get_desk_address
 from gammamesh.planning.deployment.plan_files import read_calibration, read_process_plan
@@ -20,7 +23,13 @@ from gammamesh.protocol.codec.frame import ADDRESSES
 from gammamesh.protocol.mesh.tags import derive_detector_key
 from gammamesh.simulator.launched import LaunchedCluster
 from gammamesh.simulator.processes import GAMMAMESH_COMMAND
-from tests.compatibility.record_release import ACCEPTED, EXTENDED_STOP_S, SCENARIO
+from tests.compatibility.record_release import (
+    ACCEPTED,
+    ATTACHMENTS,
+    BACKED_UP_NAMES,
+    EXTENDED_STOP_S,
+    SCENARIO,
+)
 from tests.compatibility.release import RELEASES, extract_release
 from tests.desk.scripted_desk import wait_until
 from tests.protocol.link.network import RecordingStation
@@ -150,6 +159,22 @@ def test_export_returns_the_counts_that_the_detectors_sent(release, responses):
         assert np.array_equal(exported[:, 1:], counts[CALIBRATION_S + 30 : end_s])
 
 
+def test_backups_are_restored_whole(tmp_path):
+    release = extract_release(tmp_path, "0.5.0")
+    responses = json.loads((release / "responses.json").read_text())
+    for name in BACKED_UP_NAMES:
+        shutil.rmtree(release / "cluster" / name)
+        run_gammamesh(release, "restore", f"backups/{name}", "--data", f"cluster/{name}")
+    test_each_node_database_holds_the_readings_that_alarms_cite(release, responses, "node-0")
+    directory = release / "cluster" / "desk-0"
+    contents = {path.read_bytes() for path in directory.glob("attachments/*")}
+    assert contents == set(ATTACHMENTS.values())
+    plan = read_process_plan(release / "cluster" / "plan", "desk-0")
+    with closing(open_store(directory, f"{plan.deployment_id}/desk", 2)) as store:
+        records = json.loads(msgspec.json.encode(store.initial.records))
+    assert_starts_with(records, responses["records"])
+
+
 def check_stored_desk(client, responses):
     for region, decisions in enumerate(responses["decisions"]):
         assert_starts_with(client.get_json(f"/api/regions/{region}/decisions"), decisions)
@@ -196,6 +221,10 @@ def check_logins_and_messages(url, operator_token, responses):
 
     for key, message in responses.get("cap_messages", {}).items():
         assert request(f"cap/{key}", operator_token).text == message
+    for record in responses["records"]:
+        if attachment := record.get("attachment"):
+            content = request(f"attachments/{attachment['sha256']}", operator_token).content
+            assert content == ATTACHMENTS[attachment["name"]]
     if "logins" in responses:
         assert_starts_with(request("logins", operator_token).json(), responses["logins"])
         statuses = [request("session", token).status_code for token in responses["login_tokens"]]
