@@ -6,8 +6,11 @@ from typing import Annotated
 import typer
 from prometheus_client import CollectorRegistry, Gauge, Info, write_to_textfile
 
-from gammamesh.desk.credentials import CREDENTIALS_FILE_NAME
+from gammamesh.desk.credentials import CREDENTIALS_FILE_NAME, reconcile_credentials
 from gammamesh.desk.store import database as desk_database
+from gammamesh.desk.store import owner_file
+from gammamesh.desk.store.attachment_files import reconcile_attachment
+from gammamesh.desk.store.reserve import reconcile_reserve
 from gammamesh.model.errors import InputError
 from gammamesh.model.version import PROTOCOL_VERSION
 from gammamesh.storage import database as node_database
@@ -20,11 +23,12 @@ LAYOUTS = (
     DataLayout(
         desk_database.FILE_FORMAT,
         (desk_database.FILE_NAME,),
-        (
-            CREDENTIALS_FILE_NAME,
-            f"{desk_database.FILE_NAME}-reserve",
-            "attachments/" + "[0-9a-f]" * 64,
-        ),
+        {
+            owner_file.FILE_NAME: owner_file.reconcile_owner,
+            CREDENTIALS_FILE_NAME: reconcile_credentials,
+            f"{desk_database.FILE_NAME}-reserve": reconcile_reserve,
+            "attachments/" + "[0-9a-f]" * 64: reconcile_attachment,
+        },
     ),
 )
 

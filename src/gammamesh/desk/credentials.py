@@ -1,8 +1,10 @@
 """A desk's secrets, and the `desk.json` file through which local clients find it."""
 
 import base64
+import hashlib
 import os
 import secrets
+from contextlib import suppress
 from pathlib import Path
 from typing import Annotated, TypeVar
 
@@ -13,6 +15,8 @@ from gammamesh.runtime.files import write_json
 
 CREDENTIALS_FILE_NAME = "credentials.json"
 CONTACT_FILE_NAME = "desk.json"
+GENERATED_FILE_NAME = "credentials.generated"
+"""Holds the digest of the credentials that a desk drew for itself. No backup has this file."""
 
 Token = Annotated[str, msgspec.Meta(pattern=r"^[A-Za-z0-9_-]{20,}$")]
 Document = TypeVar("Document")
@@ -55,11 +59,36 @@ def load_credentials(data_directory: Path) -> Credentials:
     """Read the credentials in `data_directory`, or create them at the first start."""
     path = data_directory / CREDENTIALS_FILE_NAME
     if not path.exists():
-        write_credentials(data_directory, create_credentials())
+        write_credentials(data_directory, credentials := create_credentials())
+        with suppress(OSError):  # `restore` then reports that it has kept the credentials.
+            write_json(data_directory / GENERATED_FILE_NAME, _compute_digest(credentials))
     credentials = read_json(path, Credentials)
     if credentials.viewer_token == credentials.operator_token:
         raise InputError(f"{path}: viewer_token and operator_token must differ")
     return credentials
+
+
+def reconcile_credentials(restored: Path, present: Path) -> bool:
+    """Only credentials that a person has installed or edited outlast a restore.
+
+    They may replace leaked ones. Those that a desk drew on an empty disk are not the site's.
+    """
+    if find_document(restored, Credentials) is None:
+        return False
+    credentials = find_document(present, Credentials)
+    generated_digest = find_document(present.with_name(GENERATED_FILE_NAME), str)
+    return credentials is None or _compute_digest(credentials) == generated_digest
+
+
+def _compute_digest(credentials: Credentials) -> str:
+    return hashlib.sha256(msgspec.json.encode(credentials)).hexdigest()
+
+
+def find_document(path: Path, document_type: type[Document]) -> Document | None:
+    """Return None if the file is absent or damaged."""
+    with suppress(InputError):
+        return read_json(path, document_type)
+    return None
 
 
 def read_json(path: Path, document_type: type[Document]) -> Document:

@@ -8,7 +8,7 @@ import hashlib
 import os
 import shutil
 import time
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import ExitStack, closing, contextmanager, suppress
 from importlib.metadata import version
 from pathlib import Path
@@ -34,13 +34,24 @@ MANIFEST_NAME = "backup.json"
 RECEIPT_NAME = "last-backup"
 """In the data directory. Its modification time is when the newest complete backup began."""
 
+Reconciler = Callable[[Path, Path], bool]
+"""Given a staged copy of a backup's file, and the present file, which differs from it.
+
+Returns whether the copy replaces the present file, or raises InputError to refuse the restore.
+It may add to the copy, but never changes the present file.
+"""
+
 
 class DataLayout(NamedTuple):
-    """Patterns are relative to the data directory. A restore never overwrites an extra file."""
+    """Patterns are relative to the data directory. `extra_files` is by pattern."""
 
     file_format: FileFormat
     database_patterns: tuple[str, ...]
-    extra_patterns: tuple[str, ...] = ()
+    extra_files: Mapping[str, Reconciler] = {}
+
+    @property
+    def patterns(self) -> tuple[str, ...]:
+        return *self.database_patterns, *self.extra_files
 
 
 class Manifest(msgspec.Struct):
@@ -50,6 +61,14 @@ class Manifest(msgspec.Struct):
     release: str
     created_at: float
     sha256: dict[str, str]
+
+
+class Restoration(NamedTuple):
+    """`replaced_paths` have been set aside. `kept_paths` stay, and differ from the backup's."""
+
+    manifest: Manifest
+    replaced_paths: list[Path]
+    kept_paths: list[Path]
 
 
 def read_backup_time(data_directory: Path) -> float | None:
@@ -70,12 +89,13 @@ def create_backup(
         destination.parent.mkdir(parents=True, exist_ok=True)
         with TemporaryDirectory(prefix=".partial-", dir=destination.parent) as temporary:
             (directory := Path(temporary) / "backup").mkdir(mode=0o700)
+            # A record moves from an extra file into the database, and names an extra file that was
+            # stored before it. So extra files are copied both before and after the database.
+            _copy_new_files(data_directory, directory, layout)
             for name in _list_names(data_directory, layout.database_patterns):
                 identity = _copy_database(data_directory / name, directory / name, layout)
-            # Records name attachments that were stored before them, so these come second.
-            for name in _list_names(data_directory, layout.extra_patterns):
-                _copy_file(data_directory / name, directory / name)
-            names = _list_names(directory, layout.database_patterns + layout.extra_patterns)
+            _copy_new_files(data_directory, directory, layout)
+            names = _list_names(directory, layout.patterns)
             digests = {name: _compute_digest(directory / name) for name in names}
             manifest = Manifest(identity, version("gammamesh"), created_at, digests)
             (directory / MANIFEST_NAME).write_bytes(msgspec.json.encode(manifest))
@@ -91,14 +111,14 @@ def create_backup(
 
 def restore_backup(
     source: Path, data_directory: Path, layouts: Sequence[DataLayout]
-) -> tuple[Manifest, list[Path]]:
-    """Return the manifest and the databases that were set aside. The process must be stopped.
+) -> Restoration:
+    """The process must be stopped. A file that is replaced is set aside, and never deleted.
 
     Nothing is replaced until every file has been copied and verified.
     """
     manifest = _read_manifest(source)
     layout = _find_layout(source, layouts)
-    names = _list_names(source, layout.database_patterns + layout.extra_patterns)
+    names = _list_names(source, layout.patterns)
     if differing := set(names) ^ manifest.sha256.keys():
         raise InputError(f"{source / min(differing)}: is missing, or is not part of the backup")
     databases = _list_names(source, layout.database_patterns)
@@ -115,12 +135,19 @@ def restore_backup(
                 raise InputError(f"{source / name}: differs from its checksum; use another backup")
         for name in databases:
             SqliteFile.open_read_only(staged / name, layout.file_format).close()
+        differing_files = {
+            name: reconcile(staged / name, data_directory / name)
+            for pattern, reconcile in layout.extra_files.items()
+            for name in _list_names(staged, [pattern])
+            if (data_directory / name).exists()
+            if _compute_digest(data_directory / name) != manifest.sha256[name]
+        }
         _sync_tree(staged)
         replaced, owner = [], data_directory.stat()
         for name in sorted(names, key=databases.__contains__):
             target = data_directory / name
             target.parent.mkdir(mode=0o700, exist_ok=True)
-            if name in databases:
+            if name in databases or differing_files.get(name):
                 replaced.append(set_aside(target, "replaced"))
             if not target.exists():
                 for path in staged / name, target.parent:
@@ -128,7 +155,10 @@ def restore_backup(
                 (staged / name).rename(target)
                 sync_directory(target.parent)
         sync_directory(data_directory)
-    return manifest, [path for path in replaced if path.exists()]
+    kept = [
+        data_directory / name for name, is_replaced in differing_files.items() if not is_replaced
+    ]
+    return Restoration(manifest, [path for path in replaced if path.exists()], kept)
 
 
 @contextmanager
@@ -193,6 +223,13 @@ def _copy_database(source: Path, target: Path, layout: DataLayout) -> str:
         if file.has_changed_without_lock():
             raise UnavailableError(f"{source}: its process started during the copy; run this again")
         return file.identity
+
+
+def _copy_new_files(source: Path, target: Path, layout: DataLayout) -> None:
+    """Copy the extra files that the directory `target` lacks."""
+    for name in _list_names(source, list(layout.extra_files)):
+        if not (target / name).exists():
+            _copy_file(source / name, target / name)
 
 
 def _copy_file(source: Path, target: Path) -> None:

@@ -322,10 +322,13 @@ def lock_database(path: Path) -> Iterator[TextIO]:
 
 
 def set_aside(path: Path, label: str) -> Path:
-    """Rename a database and its WAL to `<name>.<label>-<n>`, and return that path."""
+    """Rename a file, and its WAL if it has one, to `<name>.<label>-<n>`, and return that path."""
     targets = (Path(f"{path}.{label}-{number}") for number in itertools.count(1))
-    target = next(target for target in targets if not target.exists())
-    for suffix in ("", "-wal", "-shm"):
+    suffixes = "", "-wal", "-shm"
+    target = next(
+        item for item in targets if not any(Path(f"{item}{s}").exists() for s in suffixes)
+    )
+    for suffix in suffixes:
         if Path(f"{path}{suffix}").exists():
             Path(f"{path}{suffix}").rename(f"{target}{suffix}")
     sync_directory(path.parent)

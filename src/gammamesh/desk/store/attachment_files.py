@@ -24,6 +24,11 @@ def compute_sha256(content: bytes) -> str:
     return hashlib.sha256(content).hexdigest()
 
 
+def reconcile_attachment(restored: Path, present: Path) -> bool:
+    """At most one of two different contents has the digest that names both."""
+    return compute_sha256(restored.read_bytes()) == present.name
+
+
 class AttachmentFiles:
     """All calls run on one worker thread, and raise StorageError."""
 
@@ -35,7 +40,7 @@ class AttachmentFiles:
         self._executor.shutdown()
 
     async def list_digests(self) -> set[str]:
-        return await self._run_call(lambda: {path.name for path in self._directory.glob("[!.]*")})
+        return await self._run_call(lambda: {path.name for path in self._directory.glob("?" * 64)})
 
     async def write_content(self, content: bytes) -> None:
         """Return once `content` is durable."""

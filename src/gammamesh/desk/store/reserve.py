@@ -25,6 +25,13 @@ class ReserveFile:
     def load_rows(self) -> None:
         """Read `rows`, and allocate whatever the file lacks of RESERVE_BYTES."""
         self.path.touch(mode=0o600)
+        size = self.read_rows()
+        if size < RESERVE_BYTES:
+            self._write_bytes(size, bytes(RESERVE_BYTES - size))
+            sync_directory(self.path.parent)
+
+    def read_rows(self) -> int:
+        """Read `rows` without changing the file, and return its size."""
         data = self.path.read_bytes()
         while (start := self._end_offset + ROW_HEADER.size) < len(data):
             (size,) = ROW_HEADER.unpack_from(data, self._end_offset)
@@ -32,9 +39,7 @@ class ReserveFile:
                 break
             self._end_offset = start + size
             self.rows.append(data[start : self._end_offset])
-        if len(data) < RESERVE_BYTES:
-            self._write_bytes(len(data), bytes(RESERVE_BYTES - len(data)))
-            sync_directory(self.path.parent)
+        return len(data)
 
     def append_rows(self, rows: Iterable[bytes]) -> None:
         """Durably add those of `rows` that the file lacks."""
@@ -55,3 +60,12 @@ class ReserveFile:
             file.write(data)
             file.flush()
             os.fsync(file.fileno())
+
+
+def reconcile_reserve(restored: Path, present: Path) -> bool:
+    """Each file can hold the only copy of a record, so `restored` takes the rows of both."""
+    merged, other = ReserveFile(restored), ReserveFile(present)
+    merged.read_rows()
+    other.read_rows()
+    merged.append_rows(other.rows)
+    return True
