@@ -24,7 +24,7 @@ SCENARIOS = ("standing", "moving", "rain")
 """Release 0.5.0 quarantines nothing in the last of these, so it also has the scenario `fault`."""
 MOVING_S, MOVING_M, SPEED_M_S = RECORDED_S - 60, (260.0, 20.0), 2.0
 """A source that crosses the region northwards, and is on its way when the state is recorded."""
-STACK_M, HOT_SLOT = (290.0, 330.0), 62
+STACK_M, HOT_SLOTS = (290.0, 330.0), {"rain": 62, "fault": 47}
 REPORT = model.Source(
     incident="1-4",
     x_m=REMOTE_M[0],
@@ -49,10 +49,10 @@ def build_site(scenario="standing"):
             site.add_source(get_moving_position(time_s), 25, time_s, time_s + 1)
     if scenario == "rain":
         site.rates[ONSET_S:, np.hypot(*(site.points - STACK_M).T) < 50] *= 0.75
-        site.rates[ONSET_S + 100 :, HOT_SLOT] += 40
+        site.rates[ONSET_S + 100 :, HOT_SLOTS[scenario]] += 40
         site.add_shower(RECORDED_S - 150)
     if scenario == "fault":
-        site.rates[ONSET_S + 100 :, HOT_SLOT] += 40
+        site.rates[ONSET_S + 100 :, HOT_SLOTS[scenario]] += 40
     return site
 
 

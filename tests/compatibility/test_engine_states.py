@@ -15,7 +15,7 @@ from tests.compatibility.engine_states import (
 )
 from tests.compatibility.record_engine_state import (
     ACCEPTED_M,
-    HOT_SLOT,
+    HOT_SLOTS,
     MOVING_S,
     OPEN_M,
     RECORDED_S,
@@ -98,7 +98,7 @@ def test_faulty_detector_stays_quarantined(release, scenario, index):
     """The state of fcaf8eb has no quarantine."""
     monitor, _ = resume_release(release, scenario, index)
     monitor.advance(RECORDED_S + 1)
-    assert HOT_SLOT in monitor.get_health().quarantined_slots
+    assert HOT_SLOTS[scenario] in monitor.get_health().quarantined_slots
 
 
 @each_release
