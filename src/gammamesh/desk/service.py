@@ -178,6 +178,7 @@ class Desk:
             self.link,
             clock,
             wake_link,
+            lambda: any(peer.last_error is not None for peer in self.peers),
         )
         self.rejections = RejectionTotals()
         self.coverage = CoverageCache(plan.layouts, config.detection)

@@ -1,5 +1,7 @@
 """The isotope class in the console."""
 
+import re
+
 import pytest
 from playwright.sync_api import expect
 
@@ -16,6 +18,7 @@ def test_class_is_shown_with_its_plot_and_can_be_required(page, create_desk):
     screen = Screen(page, site.desk)
     expect(screen.get_card("0-1")).to_contain_text("Class: Industrial: Cs-137")
     expect(screen.get_card("0-1")).to_contain_text("µSv/h at detector")
+    expect(screen.get_card("0-1")).to_contain_text(re.compile("; as of .+ ago"))
     for view in "incident/0-1", "report/0-1":
         screen.open_view(view)
         expect(page.get_by_role("img", name="Counts above the background")).to_be_visible()

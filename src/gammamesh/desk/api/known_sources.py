@@ -199,7 +199,8 @@ def match_proposal(desk: Desk, proposal: Proposal) -> list[tuple[Incident, Match
     seen = require_entry(desk, proposal.incident).revision if proposal.incident else None
     fields = {"limits": proposal.limits, "seen": seen}
     record = desk.log.build_record("known_source", "", SYSTEM_OPERATOR, None, **fields)
-    registry, index = KnownSourceRegistry([record], [], desk.clock), desk.incidents.index
+    registry = KnownSourceRegistry([record], [], desk.clock, records_by_subject=desk.log.by_subject)
+    index = desk.incidents.index
     matches = [
         (incident, registry.match_incident(evidence.histories, index, time.time()))
         for incident, _, evidence, _ in list_open_entries(desk)

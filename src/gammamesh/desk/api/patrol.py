@@ -43,7 +43,8 @@ class PatrolView(Struct, kw_only=True):
 
     `patrol` is null for a read-only link. `age_s` is that of the estimate. Unless `is_current`,
     no newer one can arrive. It reached this desk at the Unix time `updated_at`.
-    `track` holds (latitude, longitude). `records` are the patrol's own.
+    `track` holds (latitude, longitude). `records` are the patrol's own. `class_age_s` is that of
+    the class's spectra.
     """
 
     site_name: str
@@ -54,6 +55,7 @@ class PatrolView(Struct, kw_only=True):
     headline: str
     strength_text: str
     class_text: str | None
+    class_age_s: float | None
     x_m: float
     y_m: float
     latitude: float | None
@@ -147,6 +149,7 @@ async def get_patrol_view(
     await desk.supervisor.changed.wait_until(is_updated, UPDATE_WAIT_S)
     incident = author.require_incident()
     dispatch = find_dispatch_record(incident, link.dispatch, "dispatch")
+    found = incident.identification
     view = PatrolView(
         site_name=desk.config.desk.site_name,
         is_exercise=desk.announcer.is_exercise(incident.incident),
@@ -155,7 +158,8 @@ async def get_patrol_view(
         is_explained=incident.attention == "explained",
         headline=incident.headline,
         strength_text=incident.strength_text,
-        class_text=incident.identification.text if incident.identification else None,
+        class_text=found.text if found else None,
+        class_age_s=max(0.0, desk.clock.read_site_time() - found.last_s) if found else None,
         x_m=incident.x_m,
         y_m=incident.y_m,
         latitude=incident.latitude,

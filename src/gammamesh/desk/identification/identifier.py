@@ -1,10 +1,12 @@
 """Measures each incident near a spectrometer, and stores the result as a system record.
 
-Records reach the other desk, which therefore asks only if this one has not, or has stopped.
+Records reach the other desk, which therefore asks only if this one has not, has stopped, or does
+not answer.
 """
 
 import asyncio
 import contextlib
+import math
 import time
 from collections import defaultdict
 from collections.abc import Callable, Iterator
@@ -16,10 +18,13 @@ from gammamesh.desk.identification import evaluation
 from gammamesh.desk.identification.measurement import Measurement
 from gammamesh.desk.identification.windows import SpectrometerMap
 from gammamesh.desk.incidents.operator_log import OperatorLog
-from gammamesh.desk.incidents.projection import IncidentProjection
+from gammamesh.desk.incidents.projection import Entry, IncidentProjection
+from gammamesh.desk.incidents.required_class import list_spans
 from gammamesh.desk.link.station import DeskLink
+from gammamesh.desk.types.history_index import select_best_history
 from gammamesh.desk.types.identification import IncidentIdentification
 from gammamesh.desk.types.records import SYSTEM_OPERATOR, Record, select_identification
+from gammamesh.desk.types.revisions import REGION_HANDOVER_S
 from gammamesh.desk.types.schema import Incident
 from gammamesh.model.errors import ProtocolError
 from gammamesh.model.plan import DeskPlan
@@ -27,7 +32,7 @@ from gammamesh.runtime.clock import SiteClock
 from gammamesh.runtime.logs import log_event
 from gammamesh.spectra.history import SECOND_COUNT
 from gammamesh.spectra.messages import decode_answer, encode_query
-from gammamesh.spectra.result import Identification
+from gammamesh.spectra.result import Identification, SourceClass
 from gammamesh.storage.errors import StorageError
 
 TURN_S = 1.0
@@ -39,6 +44,11 @@ LOOK_GROWTH, RECORD_GROWTH = 1.3, 3.0
 """Of the live time: between classifications, and between records of an unchanged result."""
 MIN_CHANGE_DELAY_S, MOVER_RISE_RATIO = 20, 1.5
 TAKEOVER_DELAY_S = 45.0
+RENEWAL_DELAY_S = 240
+"""A source that outlasts its measurement is measured again once this many seconds are new."""
+CONTINUOUS_S, RENEWAL_PAUSE_SHARE = 3600, 0.25
+"""Measurements of an older incident pause for this share of its further age, which bounds the
+number of its records. They never pause while a known source requires a class of it."""
 
 
 @dataclass
@@ -46,6 +56,7 @@ class Progress:
     """The live times are those of the last classification and of the last record."""
 
     measurement: Measurement
+    is_renewal: bool = False
     stored: IncidentIdentification | None = None
     classified_time_s: int = 0
     stored_time_s: int = 0
@@ -61,9 +72,12 @@ class Identifier:
         link: DeskLink,
         clock: SiteClock,
         wake_link: Callable[[], None],
+        is_peer_down: Callable[[], bool],
     ) -> None:
         self._map = SpectrometerMap(plan.layouts, reference_distance_m)
         self._by_slot = {(item.spec.region, item.slot): item for item in self._map.spectrometers}
+        self._by_id = {item.spec.id: item for item in self._map.spectrometers}
+        self._is_peer_down = is_peer_down
         self._desk_index = plan.desk_index
         self._incidents = incidents
         self._log = log
@@ -86,17 +100,32 @@ class Identifier:
         self._link.handle_detector_answer = self._receive_answer
         while True:
             await asyncio.sleep(TURN_S / self._clock.speed)
-            self._asked_regions.clear()
-            for incident in list(self._incidents.open_incidents.values()):
-                with _log_failure(incident.incident):
-                    await self._start_measurement(incident)
-            # A region's allowance goes first to the incidents that have had the least of it.
-            for key in sorted(
-                self._progress, key=lambda k: self._progress[k].measurement.query_count
-            ):
-                with _log_failure(key):
-                    await self._continue_measurement(key)
-                await asyncio.sleep(0)
+            await self.run_turn()
+
+    async def run_turn(self) -> None:
+        self._asked_regions.clear()
+        for entry in self._list_measurable_entries():
+            with _log_failure(entry.incident.incident):
+                await self._start_measurement(entry)
+        # A region's allowance goes first to the new incidents that have had the least of it.
+        ranks = {
+            key: (item.is_renewal, item.measurement.query_count)
+            for key, item in self._progress.items()
+        }
+        for key in sorted(ranks, key=ranks.__getitem__):
+            with _log_failure(key):
+                await self._continue_measurement(key)
+            await asyncio.sleep(0)
+
+    def _list_measurable_entries(self) -> list[Entry]:
+        """Return the open incidents, and the closed ones whose spectra the detectors still hold."""
+        incidents, oldest_s = self._incidents, self._clock.read_site_time() - MAX_ONSET_AGE_S
+        ids = {*incidents.open_incidents, *incidents.index.list_nearby_in_time(oldest_s, math.inf)}
+        return [
+            entry
+            for entry in filter(None, map(incidents.find_entry, sorted(ids)))
+            if entry.incident.state != "closed" or _get_seen_s(entry.incident) > oldest_s
+        ]
 
     def _list_records(self, *incident_ids: str) -> list[Record]:
         records = (item for key in incident_ids for item in self._log.by_subject.get(key, ()))
@@ -108,35 +137,58 @@ class Identifier:
             for progress in self._progress.values():
                 progress.measurement.receive_answer(spectrometer, answer)
 
-    async def _start_measurement(self, incident: Incident) -> None:
-        """Start, resume or restart the measurement of `incident`, if it needs one."""
-        key, now_s = incident.incident, int(self._clock.read_site_time())
+    async def _start_measurement(self, entry: Entry) -> None:
+        """Start, resume, restart or renew the measurement of `entry`, if it needs one."""
+        incident, now_s = entry.incident, int(self._clock.read_site_time())
+        key, strength_cps = incident.incident, incident.strength_high_cps
         records = self._list_records(key)
         stored = (record.identification for record in records if record.identification)
         last = max(stored, key=lambda i: (i.onset_s, i.is_final, i.last_s), default=None)
         current = self._progress[key].measurement if key in self._progress else last
-        if current is not None and (onset_s := _find_new_onset_s(incident, current, now_s)):
-            measurement = Measurement(incident.first_s, onset_s, incident.strength_high_cps)
+        is_primary = self._desk_index == 0 or self._is_peer_down()
+        if current is not None and (onset_s := _find_new_onset_s(entry, current, now_s)):
+            progress = self._build_progress(incident, onset_s, strength_cps)
             if last is not None:  # The earlier class must not stand for a changed source.
                 result = evaluation.build_unknown("measuring")
-                await self._store(key, _build_identification(measurement, result, onset_s, False))
-            if key in self._progress or self._desk_index == 0:
-                self._progress[key] = Progress(measurement)
+                change = _build_identification(progress.measurement, result, onset_s, False)
+                await self._store(key, change)
+            if key in self._progress or is_primary:
+                self._progress[key] = progress
             return
-        if key in self._progress or (last is not None and last.is_final):
+        if current is not None and (onset_s := _find_departure_s(entry, current, now_s)):
+            if key in self._progress or is_primary or now_s >= onset_s + TAKEOVER_DELAY_S:
+                self._progress[key] = self._build_progress(incident, onset_s, strength_cps)
+            return
+        if key in self._progress:
             return
         updated_at = max((record.created_at for record in records), default=incident.opened_at)
-        delay_s = TAKEOVER_DELAY_S + (
-            2 * RECORD_GROWTH * (last.last_s - last.onset_s) if last else 0
-        )
-        if self._desk_index > 0 and (time.time() - updated_at) * self._clock.speed < delay_s:
-            return
-        onset_s, strength_cps = incident.first_s, incident.strength_high_cps
-        if last is not None:
+        idle_s, onset_s = (time.time() - updated_at) * self._clock.speed, incident.first_s
+        is_renewal = last is not None and last.is_final
+        if last is not None and last.is_final:
+            if (renewal := _find_renewal(entry, last, now_s)) is None:
+                return
+            onset_s, idle_s = renewal[0], min(idle_s, now_s - renewal[1])
+            strength_cps = last.strength_high_cps
+        elif last is not None:
             onset_s, strength_cps = last.onset_s, last.strength_high_cps
-        elif incident.state == "active" and onset_s < now_s - MAX_ONSET_AGE_S:
-            onset_s = now_s - MAX_DURATION_S // 2
-        self._progress[key] = Progress(Measurement(incident.first_s, onset_s, strength_cps))
+            span_s = last.last_s - last.onset_s
+            idle_s -= min(2 * RECORD_GROWTH * span_s, MAX_DURATION_S - span_s)
+        if not is_primary and idle_s < TAKEOVER_DELAY_S:
+            return
+        if onset_s < now_s - MAX_ONSET_AGE_S < (present_s := _find_present_s(incident, now_s)):
+            onset_s = max(onset_s, present_s - MAX_DURATION_S // 2)
+        self._progress[key] = self._build_progress(incident, onset_s, strength_cps, is_renewal)
+
+    def _build_progress(
+        self, incident: Incident, onset_s: int, strength_cps: float, is_renewal: bool = False
+    ) -> Progress:
+        measurement = Measurement(incident.first_s, onset_s, strength_cps)
+        records = self._list_records(incident.incident, *incident.merged_incidents)
+        spectra = (item for r in records if r.identification for item in r.identification.spectra)
+        measurement.restore_backgrounds(
+            {self._by_id[item.detector]: item for item in spectra if item.detector in self._by_id}
+        )
+        return Progress(measurement, is_renewal)
 
     async def _continue_measurement(self, key: str) -> None:
         progress, now = self._progress[key], self._clock.get_now()
@@ -145,14 +197,27 @@ class Identifier:
             del self._progress[key]
             return
         incident, onset_s = entry.incident, measurement.onset_s
-        end_s, has_ended = _find_end_s(incident, onset_s, int(self._clock.read_site_time()))
+        now_s = int(self._clock.read_site_time())
+        end_s, has_ended = _find_end_s(incident, onset_s, now_s)
         if end_s - onset_s < MIN_DURATION_S and not has_ended:
             return
+        is_expired = has_ended and end_s <= now_s - MAX_ONSET_AGE_S
         windows = self._map.list_windows(incident, onset_s, max(end_s, onset_s + 1))
+        if not windows:  # It may yet move into reach. Its entry also keeps it from starting again.
+            if has_ended and end_s < _find_present_s(incident, now_s):
+                self._progress[key] = self._build_progress(
+                    incident, end_s, incident.strength_high_cps
+                )
+            elif is_expired and incident.state == "closed":
+                del self._progress[key]
+            return
         measurement.select_windows(windows, incident.is_moving, has_ended, now)
-        self._send_queries(measurement, now)
-        is_final = has_ended and measurement.is_complete()
-        samples = measurement.list_samples()
+        self._send_queries(progress, now)
+        samples, is_exhausted = measurement.list_samples(), not measurement.has_windows()
+        is_complete = measurement.is_complete()
+        # Silence ends a measurement only once the detectors have dropped its seconds.
+        is_retrying = is_exhausted and measurement.retry_silent()
+        is_final = is_expired or (is_complete and not is_retrying and (has_ended or not samples))
         time_s = sum(item.foreground.live_time_s for item in samples)
         is_due = time_s > LOOK_GROWTH * progress.classified_time_s and not measurement.is_waiting(
             now
@@ -162,34 +227,44 @@ class Identifier:
             result = await asyncio.to_thread(
                 evaluation.classify_samples, samples, incident.strength_high_cps
             )
+            spectra = [evaluation.describe_sample(item) for item in samples]
+            is_current = is_complete and not is_exhausted
+            last_s = end_s - 1 if is_current else max(item.last_s for item in spectra)
             found = structs.replace(
-                _build_identification(measurement, result, end_s - 1, is_final),
-                spectra=[evaluation.describe_sample(item) for item in samples],
+                _build_identification(measurement, result, last_s, is_final),
+                spectra=spectra,
                 dose_rate=await asyncio.to_thread(evaluation.estimate_dose_rate, samples),
             )
             is_changed = progress.stored is None or _get_gist(found) != _get_gist(progress.stored)
             if is_final or is_changed or time_s > RECORD_GROWTH * progress.stored_time_s:
                 await self._store(key, found)
                 progress.stored, progress.stored_time_s = found, time_s
-        elif windows and not (samples or measurement.has_windows()):
-            result, is_final = evaluation.build_unknown("no_spectra"), True
-            await self._store(key, _build_identification(measurement, result, end_s - 1, is_final))
-        elif not windows and incident.state != "closed":
-            return  # It may yet move into reach. Its entry also keeps it from starting again.
+        elif not samples and (is_final or (is_exhausted and progress.stored is None)):
+            result = evaluation.build_unknown("no_spectra")
+            progress.stored = _build_identification(measurement, result, end_s - 1, is_final)
+            await self._store(key, progress.stored)
         if is_final:
             del self._progress[key]
 
-    def _send_queries(self, measurement: Measurement, now: float) -> None:
-        for request in measurement.list_due_requests(now):
+    def _send_queries(self, progress: Progress, now: float) -> None:
+        """A renewal leaves half of the burst to new incidents."""
+        burst_count = QUERY_BURST_COUNT // 2 if progress.is_renewal else QUERY_BURST_COUNT
+        for request in progress.measurement.list_due_requests(now):
             spec, slot = request.window.spectrometer
             allowance_time = max(self._allowance_times[spec.region], now)
-            is_allowed = allowance_time - now <= (QUERY_BURST_COUNT - 1) * QUERY_INTERVAL_S
-            if is_allowed and spec.region not in self._asked_regions:
+            is_allowed = allowance_time - now <= (burst_count - 1) * QUERY_INTERVAL_S
+            if is_allowed and self._can_ask(spec.region, now):
                 self._asked_regions.add(spec.region)
                 self._allowance_times[spec.region] = allowance_time + QUERY_INTERVAL_S
                 self._link.query_detector(spec.region, slot, encode_query(request.query), now)
-                measurement.mark_sent(request, now)
+                progress.measurement.mark_sent(request, now)
                 self._wake_link()
+
+    def _can_ask(self, region: int, now: float) -> bool:
+        """A query that no replica can relay must not count against its detector."""
+        status = self._link.get_status(region, now)
+        has_link = status.leader_rank is not None or bool(status.answering_ranks)
+        return has_link and region not in self._asked_regions
 
     async def _store(self, incident_id: str, identification: IncidentIdentification) -> None:
         with contextlib.suppress(StorageError):  # The desk already reports its disk.
@@ -207,34 +282,69 @@ def _log_failure(incident_id: str) -> Iterator[None]:
         log_event("identification_failed", incident=incident_id, error=repr(error))
 
 
-def _find_new_onset_s(
-    incident: Incident, current: Measurement | IncidentIdentification, now_s: int
-) -> int | None:
-    """Return when the source changed so that earlier spectra no longer speak for it, if it has."""
+def _get_seen_s(incident: Incident) -> int:
+    """Return the last second in which the source of an ended `incident` was seen."""
+    return max(incident.last_seen_s or 0, incident.last_s)
+
+
+def _find_present_s(incident: Incident, now_s: int) -> int:
+    """Return the end of the recorded seconds in which the source's position is known."""
+    recorded_s = now_s - RECORDING_DELAY_S
     if incident.state != "active":
+        return min(_get_seen_s(incident) + 1, recorded_s)
+    return min(incident.last_s + 1, recorded_s) if incident.is_moving else recorded_s
+
+
+def _find_new_onset_s(
+    entry: Entry, current: Measurement | IncidentIdentification, now_s: int
+) -> int | None:
+    """Return when the source changed so that earlier spectra no longer speak for it, if it has.
+
+    That includes an incident that has ended: after an outage, its change and end arrive together.
+    """
+    incident = entry.incident
+    if _find_present_s(incident, now_s) <= now_s - MAX_ONSET_AGE_S:
         return None
-    if incident.is_moving:
-        has_risen = incident.strength_low_cps > MOVER_RISE_RATIO * current.strength_high_cps
-        has_returned = (
-            isinstance(current, IncidentIdentification)
-            and current.is_final
-            and bool(current.spectra)
-            and current.last_s < min(current.onset_s + MAX_DURATION_S - 1, incident.last_s)
-        )
-        is_new = has_risen or has_returned
-        return max(now_s - MIN_DURATION_S, current.onset_s + 1) if is_new else None
     changed_s = incident.changed_s
+    if incident.is_moving:
+        if incident.strength_low_cps > MOVER_RISE_RATIO * current.strength_high_cps:
+            return max(incident.last_s - MIN_DURATION_S, current.onset_s + 1)
+        *earlier, span = list_spans(entry.evidence.histories, REGION_HANDOVER_S)
+        changed_s = int(span.evidence_s) - MIN_DURATION_S if earlier else None
     is_new = changed_s is not None and changed_s > current.onset_s + MIN_CHANGE_DELAY_S
     return changed_s if is_new else None
 
 
+def _find_departure_s(
+    entry: Entry, current: Measurement | IncidentIdentification, now_s: int
+) -> int | None:
+    """Return when a moving source left a place of rest, whose spectra would outweigh its own."""
+    jump = select_best_history(entry.evidence.histories).motion.jump
+    if jump is None or not entry.incident.is_moving:
+        return None
+    onset_s = jump.time_s - MIN_DURATION_S
+    is_new = onset_s > max(current.onset_s + MIN_CHANGE_DELAY_S, now_s - MAX_ONSET_AGE_S)
+    return onset_s if is_new else None
+
+
+def _find_renewal(entry: Entry, last: IncidentIdentification, now_s: int) -> tuple[int, int] | None:
+    """Return the onset of the measurement after the final `last`, and since when it is due."""
+    incident, limits = entry.incident, entry.evidence.match.limits
+    onset_s, present_s = last.last_s + 1, _find_present_s(incident, now_s)
+    if limits is None or limits.required_class is None:
+        onset_s += int(RENEWAL_PAUSE_SHARE * max(onset_s - incident.first_s - CONTINUOUS_S, 0))
+    if incident.state == "active":
+        due_s = onset_s + RENEWAL_DELAY_S
+        return (onset_s, due_s) if present_s >= due_s else None
+    is_due = present_s >= max(onset_s + MIN_DURATION_S, now_s - MAX_ONSET_AGE_S + 1)
+    return (onset_s, present_s) if is_due else None
+
+
 def _find_end_s(incident: Incident, onset_s: int, now_s: int) -> tuple[int, bool]:
-    """Return the end of the seconds in which the source's position is known, and if it is final."""
-    limit_s, recorded_s = onset_s + MAX_DURATION_S, now_s - RECORDING_DELAY_S
-    if incident.state != "active":
-        return min(max(incident.last_seen_s or 0, incident.last_s) + 1, limit_s, recorded_s), True
-    end_s = min(incident.last_s + 1, recorded_s) if incident.is_moving else recorded_s
-    return min(end_s, limit_s), recorded_s >= limit_s
+    """Return the end of the measurement from `onset_s`, and whether that is final."""
+    limit_s = onset_s + MAX_DURATION_S
+    has_ended = incident.state != "active" or now_s - RECORDING_DELAY_S >= limit_s
+    return min(_find_present_s(incident, now_s), limit_s), has_ended
 
 
 def _build_identification(
@@ -250,5 +360,6 @@ def _build_identification(
     )
 
 
-def _get_gist(found: IncidentIdentification) -> tuple[str, list[str]]:
-    return found.result.source_class, [item.name for item in found.result.nuclides[:1]]
+def _get_gist(found: IncidentIdentification) -> tuple[str, list[str], list[bool]]:
+    result, exclusions = found.result, [found.excludes_class(item) for item in SourceClass]
+    return result.source_class, [item.name for item in result.nuclides[:1]], exclusions

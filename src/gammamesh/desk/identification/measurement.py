@@ -1,9 +1,11 @@
 """The queries and answers of one incident from one onset. This module performs no I/O."""
 
 from collections import Counter
+from collections.abc import Mapping
 from typing import NamedTuple
 
 from gammamesh.desk.identification.windows import Spectrometer, Window
+from gammamesh.desk.types.identification import DetectorSpectrum
 from gammamesh.spectra.messages import SpectrumAnswer, SpectrumQuery
 
 STANDING_DETECTOR_COUNT, MOVING_DETECTOR_COUNT = 4, 8
@@ -27,7 +29,7 @@ class Request(NamedTuple):
 
 
 class Measurement:
-    """`first_s` is when the source appeared, and `onset_s` when it last changed.
+    """`first_s` is when the source appeared, and `onset_s` the first second to measure.
 
     Call `select_windows`, send some of `list_due_requests`, and report each with `mark_sent`.
     """
@@ -48,6 +50,39 @@ class Measurement:
         self._sent_times: dict[tuple[Spectrometer, bool], float] = {}
         self._attempt_counts: Counter[tuple[Spectrometer, bool]] = Counter()
         self._unusable: set[Spectrometer] = set()
+        self._silent: set[Spectrometer] = set()
+        """Those of `_unusable` that have not answered, and so may still hold the spectra."""
+        self._probed: set[Spectrometer] = set()
+
+    def restore_backgrounds(self, spectra: Mapping[Spectrometer, DetectorSpectrum]) -> None:
+        """Reuse stored backgrounds that precede the source. A spectrometer keeps only two hours."""
+        for spectrometer, item in spectra.items():
+            if item.background_first_s <= self._background_query.first_s + BACKGROUND_GAP_S:
+                query = self._background_query._replace(first_s=item.background_first_s)
+                self._backgrounds[spectrometer] = SpectrumAnswer(
+                    query, item.background_live_time_s, item.background_counts
+                )
+
+    def retry_silent(self) -> bool:
+        """Make the silent detectors usable again, and return whether there were any.
+
+        Silence does not tell a dead detector from an outage of the links to it.
+        """
+        silent, self._silent = self._silent, set()
+        self._unusable -= silent
+        self._attempt_counts.clear()
+        self._probed.clear()
+        return bool(silent)
+
+    def _probe_silent(self) -> None:
+        """An answer may be the end of an outage, so each silent detector gets one more attempt."""
+        probed = self._silent - self._probed
+        self._silent -= probed
+        self._unusable -= probed
+        self._probed |= probed
+        for key in self._attempt_counts:
+            if key[0] in probed:
+                self._attempt_counts[key] = MAX_ATTEMPT_COUNT - 1
 
     def select_windows(
         self, windows: list[Window], is_moving: bool, has_ended: bool, now: float
@@ -56,6 +91,7 @@ class Measurement:
         for key, attempt_count in self._attempt_counts.items():
             if attempt_count >= MAX_ATTEMPT_COUNT and not self._is_pending(key, now):
                 self._unusable.add(key[0])
+                self._silent.add(key[0])
         usable = [item for item in windows if item.spectrometer not in self._unusable]
         if len(self._unusable) >= MAX_SILENT_COUNT:
             usable = [item for item in usable if item.spectrometer in self._foregrounds]
@@ -99,8 +135,10 @@ class Measurement:
         if (window := self._sent.pop((spectrometer, query), None)) is None:
             return
         self._attempt_counts.pop((spectrometer, query.is_background), None)
+        self._probe_silent()
         if answer.live_time_s < (MIN_BACKGROUND_S if query.is_background else 1):
             self._unusable.add(spectrometer)
+            self._silent.discard(spectrometer)
         elif query.is_background:
             self._backgrounds[spectrometer] = answer
         elif self._is_improved(window, 1.0):

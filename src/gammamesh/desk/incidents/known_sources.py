@@ -18,11 +18,13 @@ from gammamesh.desk.incidents.registration import (
     was_applied,
     was_seen,
 )
+from gammamesh.desk.incidents.required_class import ClassDeadline, find_class_deadline
 from gammamesh.desk.incidents.source_count import list_count_violations, split_sources
+from gammamesh.desk.incidents.upgrade import REQUIRED_CLASS_SUBJECT
 from gammamesh.desk.types.estimates import MOTION_TIMEOUT_S, Estimate
 from gammamesh.desk.types.histories import RegionIncidentHistory
 from gammamesh.desk.types.history_index import HistoryIndex
-from gammamesh.desk.types.identification import CLASS_LABELS
+from gammamesh.desk.types.identification import CLASS_LABELS, IncidentIdentification
 from gammamesh.desk.types.limits import KnownSourceLimits
 from gammamesh.desk.types.records import (
     Record,
@@ -35,12 +37,18 @@ from gammamesh.desk.types.schema import Conflict, KnownSource, VoidCause
 from gammamesh.runtime.clock import SiteClock
 from gammamesh.spectra.result import SourceClass
 
+CLASS_TIMEOUT_SUFFIX = ".class_timeout"
+
 
 class Match(NamedTuple):
-    """Either `limits` explain the incident, or `violations` says by key which it exceeded."""
+    """Either `limits` explain the incident, or `violations` says by key which it exceeded.
+
+    `is_class_pending`: it has yet to show the class that `limits` require, and so cannot close.
+    """
 
     limits: KnownSourceLimits | None
     violations: dict[str, Change]
+    is_class_pending: bool = False
 
 
 class KnownSourceRegistry:
@@ -57,7 +65,9 @@ class KnownSourceRegistry:
         upgrades: Iterable[Record] = (),
     ) -> None:
         # A desk that is upgraded later has closed visits that the first one has already sounded.
-        self._upgrade = next(iter(sort_records(upgrades)), None)
+        first_upgrades = {item.subject: item for item in reversed(sort_records(upgrades))}
+        self._upgrade = first_upgrades.get("")
+        self._class_upgrade = first_upgrades.get(REQUIRED_CLASS_SUBJECT)
         self._records_by_subject = {} if records_by_subject is None else records_by_subject
         self._threats = [
             (threat, _list_direct_successors(threat, dispositions))
@@ -185,14 +195,23 @@ class KnownSourceRegistry:
                 )
             }
             is_included = self._is_included(registration, histories)
-            if ended_at <= present_at or _has_outlasted(registration, histories):
+            has_ended = ended_at <= present_at or _has_outlasted(registration, histories)
+            deadline = ClassDeadline(math.inf, True)
+            if is_included and not found:
+                deadline = self._find_class_deadline(registration, histories)
+                timeout_at = self._clock.convert_site_time(deadline.time_s)
+                if timeout_at <= (min(ended_at, unix_time) if has_ended else unix_time):
+                    text = _describe_class_timeout(registration.limits, deadline)
+                    key = registration.limits_id + CLASS_TIMEOUT_SUFFIX
+                    found = {key: Change(deadline.time_s, timeout_at, text)}
+            if has_ended:
                 # An edit changes nothing for an incident that its predecessor no longer explained.
                 has_exceeded = any(item.received_at < ended_at for item in found.values())
                 if is_included and not (has_exceeded and self._is_edited(registration)):
                     change = self._build_ending(registration, ended_at)
                     found = {f"{registration.record.id}.period": change} | found
             elif not found and is_included:
-                return Match(registration.limits, {})
+                return Match(registration.limits, {}, not deadline.is_shown)
             if found:
                 violations[registration.known_source_id] = found
         return Match(None, {key: item for one in violations.values() for key, item in one.items()})
@@ -302,13 +321,34 @@ class KnownSourceRegistry:
         """A later spectrum never takes a violation back, so a class cannot silence an alarm."""
         if (required := registration.limits.required_class) is None:
             return
-        ids = {item.source.incident for item in histories}
-        for record in sort_records(r for key in ids for r in self._records_by_subject.get(key, ())):
-            if (found := record.identification) and found.excludes_class(SourceClass(required)):
+        for created_at, found in self._list_identifications(histories):
+            if found.excludes_class(SourceClass(required)):
                 text = f"Its spectrum is not {CLASS_LABELS[SourceClass(required)]}, "
                 text += f"as registered for {registration.limits.name}"
-                yield "class", Change(found.last_s, record.created_at, text)
+                yield "class", Change(found.last_s, created_at, text)
                 return
+
+    def _find_class_deadline(
+        self, registration: Registration, histories: Sequence[RegionIncidentHistory]
+    ) -> ClassDeadline:
+        if (required := registration.limits.required_class) is None:
+            return ClassDeadline(math.inf, True)
+        convert_time, upgrade = self._clock.convert_unix_time, self._class_upgrade
+        return find_class_deadline(
+            SourceClass(required),
+            histories,
+            [(convert_time(at), found) for at, found in self._list_identifications(histories)],
+            convert_time(registration.record.created_at),
+            convert_time(upgrade.created_at) if upgrade else -math.inf,
+        )
+
+    def _list_identifications(
+        self, histories: Sequence[RegionIncidentHistory]
+    ) -> list[tuple[float, IncidentIdentification]]:
+        """Return each with the `created_at` of its record, oldest first."""
+        ids = {item.source.incident for item in histories}
+        records = sort_records(r for key in ids for r in self._records_by_subject.get(key, ()))
+        return [(item.created_at, item.identification) for item in records if item.identification]
 
     def _test_hours(
         self, registration: Registration, opened_at: float, present_at: float
@@ -319,6 +359,12 @@ class KnownSourceRegistry:
         if closed_at <= present_at:
             text = f"Seen outside the hours registered for {registration.limits.name}"
             yield "hours", Change(self._clock.convert_unix_time(closed_at), closed_at, text)
+
+
+def _describe_class_timeout(limits: KnownSourceLimits, deadline: ClassDeadline) -> str:
+    label = CLASS_LABELS[SourceClass(str(limits.required_class))]
+    verb = "recent spectrum shows" if deadline.is_shown else "spectrum showed in time"
+    return f"No {verb} that it is {label}, as registered for {limits.name}"
 
 
 def _list_direct_successors(threat: Record, dispositions: Sequence[Record]) -> list[Record]:

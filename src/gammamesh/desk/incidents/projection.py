@@ -167,6 +167,7 @@ class IncidentProjection:
             incident_id
             for incident_id in self.open_incidents.keys() & self._matched_ids
             if self.open_incidents[incident_id].state == "active"
+            or self.entries[incident_id].evidence.match.is_class_pending
         )
         groups = {tuple(self.index.list_members(item)) for item in self._stale_ids}
         self._stale_ids.clear()

@@ -22,7 +22,7 @@ from gammamesh.desk.incidents.projection import IncidentProjection
 from gammamesh.desk.incidents.registration import precedes_record
 from gammamesh.desk.incidents.replication import ReplicationReader, ReplicationStatus
 from gammamesh.desk.incidents.reused_keys import spread_references
-from gammamesh.desk.incidents.upgrade import record_upgrade
+from gammamesh.desk.incidents.upgrade import record_class_upgrade, record_upgrade
 from gammamesh.desk.types.checkpoint import IncidentCheckpoint
 from gammamesh.desk.types.histories import RegionIncidentHistory, replace_open_end
 from gammamesh.desk.types.records import Record
@@ -201,6 +201,7 @@ class IncidentSupervisor:
 
     def _index_known_sources(self) -> None:
         by_kind = self._log.by_kind
+        self._upgrades += record_class_upgrade(self._log, self._upgrades)
         self.known_sources = KnownSourceRegistry(
             spread_references(by_kind["known_source"], by_kind["known_source"], self._log.by_id),
             spread_references(by_kind["revocation"], by_kind["known_source"], self._log.by_id),

@@ -10,7 +10,7 @@ from collections.abc import Sequence
 from enum import Enum, auto
 from typing import NamedTuple
 
-from gammamesh.desk.incidents.known_sources import Match
+from gammamesh.desk.incidents.known_sources import CLASS_TIMEOUT_SUFFIX, Match
 from gammamesh.desk.types.histories import RegionIncidentHistory
 from gammamesh.desk.types.history_index import select_best_history
 from gammamesh.desk.types.records import Record, find_most_severe, list_current_records
@@ -116,6 +116,11 @@ class Evidence(NamedTuple):
     def is_covered(self, records: Sequence[Record]) -> bool:
         return any(record.seen for record in records) and not self.list_uncovered(records)
 
+    def omit_class_timeouts(self) -> "Evidence":
+        items = self.match.violations.items()
+        violations = {key: item for key, item in items if not key.endswith(CLASS_TIMEOUT_SUFFIX)}
+        return self._replace(match=self.match._replace(violations=violations))
+
     def build_loss(self) -> Change:
         last = max(self.histories, key=lambda item: item.end_s)
         return Change(last.end_s, last.updated_at, "The signal has been lost")
@@ -125,6 +130,10 @@ def assess_incident(evidence: Evidence, records: Sequence[Record], is_accepted: 
     """`records` are oldest first. `is_accepted`: its last regions have logged an acceptance."""
     dispositions = list_current_records(item for item in records if item.disposition is not None)
     acceptances = [record for record in records if record.acceptance is not None]
+    # A class timeout ends an explanation but is no new evidence, so an outcome still covers it.
+    reduced = evidence.omit_class_timeouts()
+    if reduced.match != evidence.match and reduced.is_covered([*dispositions, *acceptances]):
+        evidence = reduced
     is_accepted = is_accepted and (evidence.is_covered(acceptances) or not acceptances)
     response = _select_response(evidence, records, dispositions, is_accepted)
     row = TRANSITIONS[response]
@@ -173,7 +182,8 @@ def _select_response(
     if is_accepted:
         return Response.ACCEPTED
     if (limits := evidence.match.limits) is not None:
-        return Response.RECURRING if limits.is_recurring else Response.KNOWN
+        may_close = limits.is_recurring and not evidence.match.is_class_pending
+        return Response.RECURRING if may_close else Response.KNOWN
     if is_loss_covered:
         return Response.LOSS_ACKNOWLEDGED
     return Response.ACKNOWLEDGED if evidence.is_covered(records) else Response.NONE

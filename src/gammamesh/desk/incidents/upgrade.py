@@ -1,16 +1,31 @@
-"""Keeps the visits closed that ended before desks tested them against lost threats.
+"""Keeps the visits closed that ended before desks applied a test to them.
 
-Releases up to 2287582 had no such test. Their threats have no `sequences`, and their intervals no
-`decided_at`. The result is a record, so that a desk which later refills its database agrees.
+Releases up to 2287582 had no test against lost threats. Their threats have no `sequences`, and
+their intervals no `decided_at`. Releases up to 0.5.0 had no deadline for a required class. Each
+result is a record, so that a desk which later refills its database agrees.
 """
 
 import math
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 
 from gammamesh.desk.incidents.operator_log import OperatorLog
 from gammamesh.desk.types.history_index import HistoryIndex
 from gammamesh.desk.types.records import SYSTEM_OPERATOR, Record, list_current_records
 from gammamesh.runtime.clock import SiteClock
+
+REQUIRED_CLASS_SUBJECT = "required_class"
+
+
+def record_class_upgrade(log: OperatorLog, unstored: Iterable[Record]) -> Iterator[Record]:
+    """Yield the record from whose time on visits must show their class, once a class is required.
+
+    `unstored` are the upgrade records that `log` has yet to store.
+    """
+    subjects = {record.subject for record in (*log.by_kind["upgrade"], *unstored)}
+    if REQUIRED_CLASS_SUBJECT not in subjects and any(
+        record.limits and record.limits.required_class for record in log.by_kind["known_source"]
+    ):
+        yield log.build_record("upgrade", REQUIRED_CLASS_SUBJECT, SYSTEM_OPERATOR, None)
 
 
 def record_upgrade(
@@ -27,7 +42,7 @@ def record_upgrade(
         if record.disposition == "threat" and record.sequences is None
         if _was_in_registered_area(record.subject, index, log)
     ]
-    if log.by_kind["upgrade"] or not threat_times:
+    if any(not record.subject for record in log.by_kind["upgrade"]) or not threat_times:
         return
     covers, sequences = [], dict[int, int]()
     first_s = clock.convert_unix_time(min(threat_times))

@@ -64,6 +64,22 @@ class IncidentIdentification(Struct, frozen=True, kw_only=True):
     spectra: list[DetectorSpectrum]
     dose_rate: DoseRate | None = None
 
+    @property
+    def is_change(self) -> bool:
+        """Whether it says that the source changed at `onset_s`, which voids earlier spectra."""
+        return self.result.reason == "measuring"
+
+    def is_weaker_renewal(self, earlier: "IncidentIdentification") -> bool:
+        """Return whether it has no class only because it is shorter than `earlier`."""
+        earlier_class = earlier.result.source_class
+        return (
+            earlier_class.is_harmless
+            and self.result.source_class is SourceClass.UNKNOWN
+            and not (self.is_change or self.excludes_class(earlier_class))
+            and self.onset_s > earlier.onset_s
+            and self.last_s - self.onset_s < earlier.last_s - earlier.onset_s
+        )
+
     def get_order(self) -> tuple[int, bool, bool, int]:
         """A desk that got no answer does not replace one that did."""
         return self.onset_s, bool(self.spectra), self.is_final, self.last_s
@@ -74,7 +90,7 @@ class IncidentIdentification(Struct, frozen=True, kw_only=True):
         if result.source_class is not SourceClass.UNKNOWN:
             return result.source_class is not source_class
         is_improbable = result.probabilities.get(source_class, 1) < MAX_EXCLUDED_PROBABILITY
-        return result.reason == "poor_fit" or (result.reason == "ambiguous" and is_improbable)
+        return result.reason == "poor_fit" or (result.reason != "no_excess" and is_improbable)
 
     def summarize(self) -> ClassSummary:
         result, dose_rate = self.result, self.dose_rate

@@ -22,7 +22,7 @@ class KnownSourceLimits(Struct, frozen=True, kw_only=True, forbid_unknown_fields
 
     `expires_at` is Unix time. `source_count` is the number of simultaneous sources allowed.
     With `is_recurring`, a visit that stayed within the limits closes when it leaves.
-    With `required_class`, a visit sounds once its spectra rule that class out.
+    With `required_class`, a visit sounds unless its spectra show that class in time.
     """
 
     name: Name

@@ -172,20 +172,22 @@ def list_concurrent_records(record: Record, records: Collection[Record]) -> list
 def select_identification(records: Iterable[Record]) -> IncidentIdentification | None:
     """Return the newest about an incident; of merged incidents, the most concerning of those.
 
-    A threat's class stands until a longer measurement from the same onset replaces it.
+    A threat's class stands until a longer measurement from the same onset replaces it. A
+    harmless one stands while a repeated measurement is shorter and does not contradict it.
     """
     newest: dict[tuple[str, int], IncidentIdentification] = {}
+    latest: dict[str, IncidentIdentification] = {}
     found = [
         (item.subject, item.identification, item.id) for item in records if item.identification
     ]
     for subject, item, _ in sorted(found, key=lambda row: (*row[1].get_order(), row[2])):
-        newest[subject, item.onset_s] = item
-    onsets_s = dict(newest.keys())
+        if not (subject in latest and item.is_weaker_renewal(latest[subject])):
+            latest[subject] = newest[subject, item.onset_s] = item
     return max(
         (
             item
             for (subject, onset_s), item in newest.items()
-            if onset_s == onsets_s[subject] or item.result.source_class.is_threat
+            if onset_s == latest[subject].onset_s or item.result.source_class.is_threat
         ),
         key=lambda item: (CONCERN_RANKS[item.result.source_class], item.get_order()),
         default=None,

@@ -32,7 +32,8 @@ export function renderSituation(view, fix, silenceS) {
     ),
     h1({ class: view.is_explained ? "quiet" : "alarm" }, view.headline),
     p(`${view.strength_text}.`),
-    view.class_text && p(`Class, as advice only: ${view.class_text}.`),
+    view.class_text &&
+      p(`Class, as advice only: ${view.class_text}; as of ${formatDuration(view.class_age_s)} ago.`),
     listWarnings(view, silenceS).map((warning) => p({ class: "notice warning" }, warning)),
     view.message && p({ class: "notice quiet" }, `From the desk: ${view.message}`),
     renderGuidance(view, fix),

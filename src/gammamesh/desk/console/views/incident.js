@@ -48,7 +48,7 @@ import {
   renderTable,
 } from "./parts.js";
 import { renderRecords } from "./records.js";
-import { renderIdentification } from "./spectrum.js";
+import { describeClass, renderIdentification } from "./spectrum.js";
 
 const { a, article, button, details, div, form, h3, header, input, p, span, summary, textarea } =
   html;
@@ -163,7 +163,7 @@ export function renderIncidentFacts(incident, formatStamp, furtherRows = []) {
     ],
     ["95% circle", `${formatMeters(incident.radius_m)} radius`],
     ["Strength", [formatStrength(incident), div({ class: "muted" }, incident.strength_text)]],
-    incident.identification && ["Class", incident.identification.text],
+    incident.identification && ["Class", describeClass(incident.identification)],
     ["Alarm", formatStamp(incident.opened_at)],
     ["Signal since", formatStamp(convertSiteTime(incident.first_s))],
     [

@@ -113,7 +113,7 @@ function renderRequiredClass() {
   const labels = Object.entries({ "": "Any", ...CLASS_LABELS });
   return label(
     { class: "wide", "data-key": "required_class" },
-    "Isotope class (it sounds if a spectrometer finds another)",
+    "Isotope class (a visit sounds unless a spectrometer finds it)",
     select(
       { name: "required_class" },
       labels.map(([value, text]) => option({ value }, text)),

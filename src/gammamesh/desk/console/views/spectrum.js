@@ -2,17 +2,20 @@
 
 import { html } from "../dom.js";
 import { formatCount, formatDuration } from "../format.js";
-import { resources } from "../state.js";
+import { convertSiteTime, resources } from "../state.js";
 import { renderExcessChart } from "./charts.js";
-import { renderResource, renderSection } from "./parts.js";
+import { formatAgo, renderResource, renderSection } from "./parts.js";
 
 const { p, strong } = html;
 const THREAT_CLASSES = ["industrial", "special"];
 
+/** The class with the age of its spectra, since the source may have been exchanged meanwhile. */
+export const describeClass = ({ text, last_s }) => `${text}; as of ${formatAgo(convertSiteTime(last_s))}`;
+
 export function renderClassLine({ identification }) {
   if (!identification) return null;
   const isThreat = THREAT_CLASSES.includes(identification.class);
-  return p({ class: isThreat && "prominent", "data-key": "class" }, `Class: ${identification.text}`);
+  return p({ class: isThreat && "prominent", "data-key": "class" }, `Class: ${describeClass(identification)}`);
 }
 
 export function renderIdentification({ incident, identification }) {
@@ -21,7 +24,7 @@ export function renderIdentification({ incident, identification }) {
   const path = `api/incidents/${incident}/identification`;
   return renderSection(
     "Isotope class",
-    p(strong(identification.text)),
+    p(strong(describeClass(identification))),
     p(message, !is_final && " The measurement goes on."),
     renderResource(resources.get(path, `${last_s} ${reason} ${is_final}`), renderSpectra),
     p({ class: "caveat" }, "The class is advice. It never silences an alarm."),
