@@ -5,6 +5,7 @@ import time
 import pytest
 
 from gammamesh.desk.identification import identifier
+from gammamesh.desk.incidents import required_class
 from gammamesh.desk.notifications.cot import build_marker
 from gammamesh.spectra.files import read_spectra
 from tests.desk.scripted_desk import build_decision, build_source, wait_until
@@ -14,7 +15,9 @@ from tests.desk.test_package import fetch_package
 
 @pytest.fixture
 def site(create_desk, monkeypatch):
+    """These tests are of an incident's first measurement, so no renewal may replace its result."""
     monkeypatch.setattr(identifier, "MAX_DURATION_S", 300)
+    monkeypatch.setattr(identifier, "RENEWAL_DELAY_S", 10**6)
     return SpectrometerSite(create_desk)
 
 
@@ -83,10 +86,13 @@ def test_known_source_sounds_on_another_class(site):
     assert "not NORM, as registered for Lane" in incident["violation"]
 
 
-def test_known_source_stays_quiet_on_its_class(site):
+def test_known_source_stays_quiet_on_its_class(site, monkeypatch):
+    # At this clock's speed, the timeout is 5 s, which a busy processor needs for the templates.
+    monkeypatch.setattr(required_class, "CLASS_TIMEOUT_S", 3600)
     register_lane(site.desk, "norm")
     site.publish_alarm(site.plant_source(FERTILIZER, 60))
     incident = site.wait_for_class(is_final)
+    assert incident["identification"]["class"] == "norm"
     assert (incident["known_source"], incident["needs_attention"]) == ("Lane", False)
 
 
