@@ -2,17 +2,25 @@
 
 import re
 
-CELL_START = r"(?<![^;\t\r\n])"
+CELL_START = r"(?<=[;\t\r\n])"
 """With `;` or a tab as its delimiter, a spreadsheet also splits inside a quoted value."""
-FORMULA = r"""(?=[\s"']*[-=+@\uff1d\uff0b\uff0d\uff20])"""
-"""Apostrophes are included so that text which already has one is restored too."""
-ESCAPE_PATTERN = re.compile(CELL_START + FORMULA)
-UNESCAPE_PATTERN = re.compile(f"{CELL_START}'{FORMULA}")
+PADDING_PATTERN = re.compile(r"""[^\s"'][\s"']*+(?=[-=+@\uff1d\uff0b\uff0d\uff20])""")
+"""What a spreadsheet skips before a formula, with the character before that.
+
+Apostrophes are included so that text which already has one is restored too.
+"""
+ESCAPE_PATTERN = re.compile(CELL_START)
+UNESCAPE_PATTERN = re.compile(f"{CELL_START}'")
+
+
+def _replace_in_padding(pattern: re.Pattern[str], replacement: str, text: str) -> str:
+    """Each padding is scanned once, however many cells start in it, so the time is linear."""
+    return PADDING_PATTERN.sub(lambda match: pattern.sub(replacement, match[0]), f";{text}")[1:]
 
 
 def escape_formula(text: str) -> str:
     """Prefix an apostrophe to each part of `text` that a spreadsheet could evaluate."""
-    return ESCAPE_PATTERN.sub("'", text)
+    return _replace_in_padding(ESCAPE_PATTERN, "'", text)
 
 
 def escape_cell(value: object) -> object:
@@ -22,4 +30,4 @@ def escape_cell(value: object) -> object:
 
 def unescape_formula(text: str) -> str:
     """Invert `escape_formula`."""
-    return UNESCAPE_PATTERN.sub("", text) if "'" in text else text
+    return _replace_in_padding(UNESCAPE_PATTERN, "", text) if "'" in text else text

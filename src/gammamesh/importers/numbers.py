@@ -5,7 +5,7 @@ from dataclasses import dataclass
 
 from gammamesh.importers.table import Table
 
-PLAIN_PATTERN = re.compile(r"[+-]?(?:\d+([.,])?\d*|([.,])\d+)(?:[eE][+-]?\d+)?", re.ASCII)
+PLAIN_PATTERN = re.compile(r"[+-]?(?:\d++([.,])?\d*|([.,])\d+)(?:[eE][+-]?\d+)?", re.ASCII)
 GROUPED_PATTERN = re.compile(
     r"[+-]?\d{1,3}(?P<group>[.,' \u00a0\u202f])\d{3}(?:(?P=group)\d{3})*(?:(?!(?P=group))[.,]\d+)?",
     re.ASCII,

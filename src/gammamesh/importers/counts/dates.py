@@ -22,7 +22,7 @@ DATE_TIME_PATTERN = (
     r"(?:[:.](?P<second>\d\d(?:[.,]\d+|:\d{3})?))?(?P<suffix>.*))?$"
 )
 SUFFIX_PATTERN = re.compile(
-    r"\s*(?:(?P<half>[ap])\.?m\b\.?)?\s*(?P<zone>\S*?)"
+    r"\s*+(?:(?P<half>[ap])\.?m\b\.?)?\s*+(?P<zone>\S*?)"
     r"(?:\s*[\[(](?P<bracketed>[^\])]*).*| [a-z]{3,5})?"
     r"(?: ?(?<!\S)(?P<year>\d{4}))?",
     re.IGNORECASE,

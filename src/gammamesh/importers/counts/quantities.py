@@ -23,7 +23,7 @@ RATE_PATTERN = re.compile(
     rf"|(?:{COUNT_WORD})?[ *.\u00b7]*(?P<inverse>{TIME_UNIT})\^?(?:-1|\u207b\u00b9))"
 )
 SUM_PATTERN = re.compile(
-    rf"(?:{COUNT_WORD}|sum)?[ _]*(?:/|per|in)?[ _]*(?:interval|({NUMBER})[ _-]*({TIME_UNIT}))?"
+    rf"(?:{COUNT_WORD}|sum)?[ _]*+(?:/|per|in)?[ _]*(?:interval|({NUMBER})[ _-]*({TIME_UNIT}))?"
 )
 DOSE_PATTERN = re.compile(
     r"[nu\u03bcm\ufffd]?(?:sv|gy|rem|rad|r(?=.))(?:[ _/]*(?:per[ _])?(?:h|hr|hour|s)(?:\^?-1)?)?"
