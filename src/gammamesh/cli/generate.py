@@ -1,5 +1,6 @@
 """`gammamesh generate`."""
 
+import os
 from pathlib import Path
 from typing import Annotated
 
@@ -9,6 +10,7 @@ import typer
 from rich.console import Console
 from rich.progress import track
 
+from gammamesh.cli.outputs import ForceOption
 from gammamesh.importers.site_file import write_site
 from gammamesh.model.errors import InputError
 from gammamesh.simulator.ground_truth.layouts import Layout, generate_layout
@@ -16,6 +18,8 @@ from gammamesh.simulator.ground_truth.presets import PRESETS, apply_preset
 from gammamesh.simulator.ground_truth.scenario import Scenario
 from gammamesh.simulator.ground_truth.world import World
 
+_FILE_NAMES = "site.csv", "site.prj", "counts.npy", "truth.json", "outlines.geojson"
+"""All that `_write_files` replaces or deletes."""
 _BLOCK_READING_COUNT = 4_000_000
 _MAX_READING_COUNT = 2**33
 
@@ -35,8 +39,12 @@ def run_command(
     duration_s: Annotated[
         int | None, typer.Option(help="Seconds in all. Default: 600 after calibration.")
     ] = None,
+    force: ForceOption = False,
 ) -> None:
     """Write site.csv, counts.npy, truth.json and outlines.geojson of a simulated scenario."""
+    for path in (directory / name for name in _FILE_NAMES):
+        if not force and os.path.lexists(path):
+            raise InputError(f"{path}: exists; name another directory, or give --force")
     is_preset = scenario_name in PRESETS
     if is_preset and duration_s is None and calibration_s is not None:
         duration_s = calibration_s + 600

@@ -49,3 +49,15 @@ def test_a_bad_scenario_names_the_cause(text: str | None, cause: str, tmp_path: 
     with pytest.raises(InputError, match=cause):
         run_command(str(path), tmp_path / "output")
     assert not (tmp_path / "output").exists()
+
+
+@pytest.mark.parametrize(
+    "name", ["site.csv", "site.prj", "counts.npy", "truth.json", "outlines.geojson"]
+)
+def test_an_existing_file_is_replaced_only_with_force(name, tmp_path):
+    (tmp_path / name).write_text("the user's")
+    with pytest.raises(InputError, match=f"{name}: exists"):
+        run_command("quiet", tmp_path, detectors=9, calibration_s=10)
+    assert {path.name: path.read_text() for path in tmp_path.iterdir()} == {name: "the user's"}
+    run_command("quiet", tmp_path, detectors=9, calibration_s=10, force=True)
+    assert np.load(tmp_path / "counts.npy").shape == (610, 9)
