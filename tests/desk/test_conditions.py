@@ -296,3 +296,15 @@ def test_the_cells_of_the_map_have_the_shares_of_the_status(desk, covered, blind
     for cell_class, name in enumerate(("blind", "slow", "covered")):
         share = cells.count(str(cell_class)) / len(cells)
         assert share == pytest.approx(status[f"{name}_fraction"], abs=0.002)
+
+
+@pytest.mark.parametrize(
+    ("cause", "expected"),
+    [(Cause.OUTAGE, ["rain", "outage"]), (Cause.POSSIBLE_SOURCE, ["possible_source", "rain"])],
+)
+def test_the_widest_cause_heads_the_undecided_regions_after_a_possible_source(
+    desk, cause, expected
+):
+    desk.publish(build_undecided(0, cause=cause))
+    desk.publish(*(build_undecided(region, cause=Cause.RAIN) for region in (1, 2, 3)))
+    assert [condition["cause"] for condition in get_attention(desk)["conditions"]] == expected

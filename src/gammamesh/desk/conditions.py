@@ -186,8 +186,11 @@ def _describe_undecided(statuses: Sequence[RegionStatusRecord]) -> Iterator[Cond
             unconfirmed.append(status)
         else:
             groups[Cause.STARTUP if status.sequence == 0 else status.cause].append(status)
-    for cause in CAUSE_ORDER:
-        if cause is Cause.OUTAGE and unconfirmed:
+    # A possible source comes first. No other cause is a danger, so the widest one heads the banner.
+    first_cause, *other_causes = CAUSE_ORDER
+    other_causes.sort(key=lambda item: -len(groups[item]))
+    for cause in first_cause, *other_causes:
+        if cause is other_causes[0] and unconfirmed:
             yield Condition(
                 kind="undecided",
                 title=f"{_name_regions(unconfirmed)} not yet decided: no contact",
