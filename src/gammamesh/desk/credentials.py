@@ -11,6 +11,7 @@ from typing import Annotated, TypeVar
 import msgspec
 
 from gammamesh.model.errors import InputError
+from gammamesh.model.plan import DeskPlan
 from gammamesh.runtime.files import write_json
 
 CREDENTIALS_FILE_NAME = "credentials.json"
@@ -42,6 +43,16 @@ def create_credentials() -> Credentials:
         operator_token=secrets.token_hex(20),
         webhook_secret="whsec_" + base64.b64encode(secrets.token_bytes(30)).decode(),
     )
+
+
+def derive_signing_secret(credentials: Credentials, plan: DeskPlan) -> str:
+    """Return the secret of sessions and patrol links. Rotating the operator token changes it.
+
+    It must include a key that no client can read. Without a `signing_key` that is the desk's own
+    link keys, so the other desk then refuses what this one has signed.
+    """
+    key = plan.signing_key or b"".join(plan.link_keys.values())
+    return credentials.operator_token + hashlib.sha256(key).hexdigest()
 
 
 def write_credentials(data_directory: Path, credentials: Credentials) -> None:

@@ -63,7 +63,10 @@ class ReplicaPlan(Struct, frozen=True, kw_only=True):
 
 
 class DeskPlan(Struct, frozen=True, kw_only=True):
-    """`layouts` and `node_names` are indexed by region; each name tuple is indexed by rank."""
+    """`layouts` and `node_names` are indexed by region; each name tuple is indexed by rank.
+
+    All desks share `signing_key`, which no client has. Plans up to release 0.5.0 lack it.
+    """
 
     desk_index: int
     layouts: tuple[RegionLayout, ...]
@@ -71,6 +74,7 @@ class DeskPlan(Struct, frozen=True, kw_only=True):
     link_keys: LinkKeys
     crs: str | None = None
     unreachable_ids: tuple[str, ...] = ()
+    signing_key: bytes = b""
 
 
 class ProcessPlan(Struct, frozen=True, kw_only=True):

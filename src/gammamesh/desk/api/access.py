@@ -19,13 +19,16 @@ async def wait_for_peers(desk: Desk) -> None:
     await asyncio.gather(*(peer.wait_until_checked() for peer in desk.peers))
 
 
+async def wait_for_token_records(desk: Desk, authorization: Authorization) -> None:
+    """Any but a shared token waits for the peers' records, which may start or end its validity."""
+    if authorization is not None and not desk.logins.is_shared_token(authorization.credentials):
+        await wait_for_peers(desk)
+
+
 async def read_token(
     request: Request, authorization: Annotated[Authorization, Depends(HTTPBearer(auto_error=False))]
 ) -> Authorization:
-    """Any but a shared token waits for the peers' records, which may start or end its validity."""
-    desk: Desk = request.app.state.desk
-    if authorization is not None and not desk.logins.is_shared_token(authorization.credentials):
-        await wait_for_peers(desk)
+    await wait_for_token_records(request.app.state.desk, authorization)
     return authorization
 
 

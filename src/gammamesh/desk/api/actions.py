@@ -1,7 +1,8 @@
 """What all operator actions share: the author, idempotency, revisions and the peer's copy."""
 
 import hashlib
-from collections.abc import Callable
+from collections.abc import AsyncIterator, Callable
+from contextlib import asynccontextmanager
 from dataclasses import dataclass
 from typing import Annotated, Any
 
@@ -9,7 +10,12 @@ import msgspec
 from fastapi import Depends, Header, HTTPException, Request, Response
 from msgspec import Meta, Struct, structs
 
-from gammamesh.desk.api.access import BearerToken, require_role
+from gammamesh.desk.api.access import (
+    Authorization,
+    BearerToken,
+    require_role,
+    wait_for_token_records,
+)
 from gammamesh.desk.api.errors import IDEMPOTENCY_KEY_PATTERN, StaleRevisionError
 from gammamesh.desk.api.support import build_json_response, describe_route
 from gammamesh.desk.incidents.projection import Entry
@@ -47,12 +53,28 @@ class IncidentAction(Action, kw_only=True):
 
 @dataclass(frozen=True)
 class Author:
-    """The shared token keeps an `is_administrative` action once logins exist."""
+    """The shared token keeps an `is_administrative` action once logins exist.
+
+    `authorization` is None if another check than that of a login applies.
+    """
 
     desk: Desk
     identity: Identity
     idempotency_key: str | None
+    authorization: Authorization = None
     is_administrative: bool = False
+
+    @asynccontextmanager
+    async def lock_log(self) -> AsyncIterator[None]:
+        """Hold the log's lock, unless the token has ended since the request's headers arrived.
+
+        A revocation at this desk takes that lock too, so no record of the login can follow it.
+        """
+        await wait_for_token_records(self.desk, self.authorization)
+        async with self.desk.log.lock:
+            if self.authorization is not None:
+                require_role(self.desk, self.authorization, self.identity.role)
+            yield
 
     def get_name(self, action: Action) -> str:
         if self.identity.login is not None:
@@ -87,15 +109,16 @@ class Author:
         self, kind: RecordKind, subject: str, action: Action, check: Check = dict, **fields: Any
     ) -> Record:
         """A repeated request skips `check`, which its own first record could now fail."""
-        log, name, key = self.desk.log, self.get_name(action), self.idempotency_key
+        log, key = self.desk.log, self.idempotency_key
         fields["text"] = action.text
-        expected = {"kind": kind, "subject": subject, "operator": name, **fields}
-        digest = hashlib.sha256(msgspec.json.encode(expected)).hexdigest()
         login, session = self.identity.login, self.identity.session
         origin = {"login": login.id if login else None, "session": session.id if session else None}
         repeat_id = f"repeat.{key}"
         reuse = HTTPException(409, f"Idempotency-Key {key} was used for another request.")
-        async with log.lock:
+        async with self.lock_log():
+            name = self.get_name(action)
+            expected = {"kind": kind, "subject": subject, "operator": name, **fields}
+            digest = hashlib.sha256(msgspec.json.encode(expected)).hexdigest()
             if key is not None and (records := log.list_records_with_key(key)):
                 for record in records:
                     if all(getattr(record, field) == value for field, value in expected.items()):
@@ -162,7 +185,9 @@ async def authorize_author(
     request: Request, authorization: BearerToken, idempotency_key: IdempotencyKey = None
 ) -> Author:
     desk: Desk = request.app.state.desk
-    return Author(desk, require_role(desk, authorization, "operator"), idempotency_key)
+    return Author(
+        desk, require_role(desk, authorization, "operator"), idempotency_key, authorization
+    )
 
 
 Operator = Annotated[Author, Depends(authorize_author)]

@@ -5,7 +5,7 @@ from typing import Annotated
 import msgspec
 from fastapi import APIRouter, HTTPException, Request, Response
 
-from gammamesh.desk.api.access import OperatorDesk, ViewerDesk
+from gammamesh.desk.api.access import BearerToken, OperatorDesk, ViewerDesk, require_role
 from gammamesh.desk.api.support import (
     build_json_response,
     describe_route,
@@ -55,11 +55,14 @@ async def get_exercise_state(desk: ViewerDesk) -> Response:
 
 
 @router.post("/api/exercise", **describe_route(ExerciseAction, ExerciseAction))
-async def queue_exercise_action(desk: OperatorDesk, request: Request) -> Response:
+async def queue_exercise_action(
+    desk: OperatorDesk, authorization: BearerToken, request: Request
+) -> Response:
     """In `demo` only: queue an action for the launcher. `GET /api/exercise` gives its outcome."""
     if (path := desk.options.exercise_path) is None:
         raise HTTPException(404, "exercise controls exist only in `gammamesh demo`")
     action: ExerciseAction = await read_body(request, ExerciseAction)
+    require_role(desk, authorization, "operator")
     if isinstance(action, KillNode) and all(action.name not in n for n in desk.plan.node_names):
         raise HTTPException(404, f"no fusion node {action.name}")
     with path.open("ab") as file:

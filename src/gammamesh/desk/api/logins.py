@@ -38,7 +38,8 @@ class NewLogin(Struct):
 
 async def authorize_admin(request: Request, authorization: BearerToken) -> Author:
     desk: Desk = request.app.state.desk
-    return Author(desk, require_role(desk, authorization, "admin"), None, is_administrative=True)
+    identity = require_role(desk, authorization, "admin")
+    return Author(desk, identity, None, authorization, is_administrative=True)
 
 
 Admin = Annotated[Author, Depends(authorize_admin)]

@@ -72,10 +72,11 @@ async def enter_name(author: Operator, request: Request) -> Response:
     name, log = (await read_body(request, NameEntry)).operator.strip(), author.desk.log
     if (session := author.identity.session) is None or author.identity.login is not None:
         raise HTTPException(403, "Only a session of the shared operator token takes a name.")
-    author.check_name(name)
-    supersedes = list_superseded_ids(log, session, name)
+    async with author.lock_log():
+        author.check_name(name)
+        supersedes = list_superseded_ids(log, session, name)
+        record = await log.append("operator_name", session.id, name, None, supersedes=supersedes)
     # A failed disk must not keep anyone from acting, so the record is not confirmed.
-    record = await log.append("operator_name", session.id, name, None, supersedes=supersedes)
     return build_json_response(record, None, 202)
 
 

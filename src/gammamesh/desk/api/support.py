@@ -7,12 +7,14 @@ from typing import Annotated, Any, TypeVar
 
 import msgspec
 from fastapi import HTTPException, Query, Request, Response
+from starlette.requests import ClientDisconnect
 
 from gammamesh.desk.api.errors import describe_body_error
 from gammamesh.desk.service import Desk
 from gammamesh.desk.types.schema import ErrorBody
 
 MAX_BODY_SIZE = 64 * 1024
+BODY_TIMEOUT_S = 60.0
 ENCODING_BATCH_SIZE = 200
 REFERENCE_TEMPLATE = "#/components/schemas/{name}"
 
@@ -69,10 +71,14 @@ async def encode_long_list(
 
 async def read_body(request: Request, body_type: type[Body] | UnionType) -> Body:
     data = b""
-    async for chunk in request.stream():
-        data += chunk
-        if len(data) > MAX_BODY_SIZE:
-            raise HTTPException(413, f"The body exceeds {MAX_BODY_SIZE} bytes.")
+    try:
+        async with asyncio.timeout(BODY_TIMEOUT_S):
+            async for chunk in request.stream():
+                data += chunk
+                if len(data) > MAX_BODY_SIZE:
+                    raise HTTPException(413, f"The body exceeds {MAX_BODY_SIZE} bytes.")
+    except (TimeoutError, ClientDisconnect):
+        raise HTTPException(408, f"The body did not arrive within {BODY_TIMEOUT_S:g} s.") from None
     try:
         return msgspec.json.decode(data, type=body_type)
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:

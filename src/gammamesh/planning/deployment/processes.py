@@ -77,6 +77,7 @@ def build_deployment(
             link_keys=links[get_desk_address(desk_index)],
             crs=network.crs,
             unreachable_ids=network.unreachable_ids,
+            signing_key=network.derive_signing_key(),
         )
         addresses[name].append(get_desk_address(desk_index))
     roles: dict[str, Role] = {

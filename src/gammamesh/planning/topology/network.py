@@ -53,6 +53,9 @@ class Network(Struct, frozen=True, kw_only=True):
     def derive_deployment_id(self) -> str:
         return blake2b(self.secret + b"deployment", digest_size=8).hexdigest()
 
+    def derive_signing_key(self) -> bytes:
+        return self._derive_secret(b"desk signing")
+
     def derive_join_key(self, address: int) -> bytes:
         return self._derive_secret(b"join %d %d" % (address, self.key_generations.get(address, 0)))
 
