@@ -309,3 +309,13 @@ def test_cluster_continues_from_the_released_directory(release, responses):
     assert archived == {index: counts[850:861, index].tolist() for index in archived}
     assert "calibrating" not in {decision["reason"] for decision in cluster.decisions}
     assert list(release.rglob("*.corrupt-*")) == []
+
+
+def test_one_revision_gives_the_desks_a_signing_key(release):
+    assert read_process_plan(release / "plan", "desk-0").desk.signing_key == b""
+    run_gammamesh(release, "plan", "site.csv", "plan", "--revise")
+    key = read_process_plan(release / "plan", "desk-0").desk.signing_key
+    assert len(key) == 16
+    assert [path.stem for path in release.glob("plan/*.plan") if key in path.read_bytes()] == [
+        "desk-0"
+    ]

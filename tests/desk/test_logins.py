@@ -1,13 +1,26 @@
 """Personal logins: roles, authorship, revocation and the command."""
 
+import http.client
+import json
 import subprocess
 import sys
 import uuid
+from contextlib import closing
 
 import pytest
+from msgspec.structs import replace
 
+from gammamesh.desk.api import actions
+from gammamesh.desk.patrol_links import LinkSigner, PatrolLink
+from gammamesh.desk.sessions import Session, sign_session
 from gammamesh.model.decision import Reason
-from tests.desk.scripted_desk import CREDENTIALS, build_decision, build_source
+from tests.desk.scripted_desk import (
+    CREDENTIALS,
+    build_decision,
+    build_plan,
+    build_source,
+    wait_until,
+)
 
 ACKNOWLEDGE = "/api/incidents/0-1/acknowledge"
 
@@ -197,3 +210,61 @@ def test_an_altered_session_token_is_refused_and_a_session_starts_no_other(desk)
         headers = {"Authorization": f"Bearer {token}"}
         assert desk.http.get("/api/session", headers=headers).status_code == 401
         assert desk.http.post("/api/session/end", json={"token": token}).status_code == 401
+
+
+@pytest.mark.parametrize("is_sign_out", [False, True])
+@pytest.mark.parametrize("path", ["/api/handover", "/api/incidents/0-1/attachments?name=a.txt"])
+def test_a_request_whose_body_arrives_after_the_end_of_its_login_is_refused(
+    desk, monkeypatch, path, is_sign_out
+):
+    def record_check(*arguments):
+        identities.append(require_role(*arguments))
+        return identities[-1]
+
+    desk.publish(build_decision(0, 1, build_source("0-1")))
+    login_id, headers = create_login(desk, "A", "operator")
+    session, body = start_session(desk, headers), json.dumps({"text": "Late"}).encode()
+    identities, require_role = [], actions.require_role
+    monkeypatch.setattr(actions, "require_role", record_check)
+    with closing(http.client.HTTPConnection(desk.url.removeprefix("http://"))) as connection:
+        connection.request("POST", path, None, session | {"Content-Length": str(len(body))})
+        wait_until(lambda: identities)
+        if is_sign_out:
+            end_session(desk, session)
+        else:
+            desk.http.post(f"/api/logins/{login_id}/revoke", json={}).raise_for_status()
+        expected = desk.get_json("/api/records")["records"]
+        connection.send(body)
+        assert connection.getresponse().status == 401
+    assert desk.get_json("/api/records")["records"] == expected
+
+
+def test_a_body_that_never_arrives_gets_408(desk, monkeypatch):
+    monkeypatch.setattr("gammamesh.desk.api.support.BODY_TIMEOUT_S", 0.1)
+    with closing(http.client.HTTPConnection(desk.url.removeprefix("http://"), timeout=30)) as peer:
+        peer.request("POST", "/api/session/end", None, {"Content-Length": "2"})
+        assert peer.getresponse().status == 408
+
+
+@pytest.mark.parametrize("field", ["signing_key", "link_keys"])
+def test_the_shared_token_can_sign_no_session_or_link(create_desk, field):
+    """Its holder can start a desk of her own, with every record but without the plan's keys."""
+
+    def start_desk(key):
+        value = key if field == "signing_key" else {1: key}
+        return create_desk(plan=replace(build_plan(), **{field: value})).start()
+
+    desk, imitation = start_desk(b"a" * 16), start_desk(b"b" * 16)
+    desk.publish(build_decision(0, 1, build_source("0-1")))
+    login_id, headers = create_login(desk, "A", "operator")
+    imitation.merge_records(desk.desk.log.records)
+    secret = CREDENTIALS.operator_token + desk.desk.log.by_id[login_id].grant.token_sha256
+    token = sign_session(Session(login_id, str(uuid.uuid4()), "0"), secret)
+    for forged in start_session(imitation, headers), {"Authorization": f"Bearer {token}"}:
+        assert desk.http.get("/api/session", headers=forged).status_code == 401
+    signers = desk.desk.links, imitation.desk.links, LinkSigner(CREDENTIALS.operator_token, "test")
+    tokens = (item.build_url("", PatrolLink("0-1", 2**40)).partition("#")[2] for item in signers)
+    responses = (
+        desk.http.get("/api/patrol", headers={"Authorization": f"Bearer {item}"}) for item in tokens
+    )
+    assert [response.status_code for response in responses] == [200, 401, 401]

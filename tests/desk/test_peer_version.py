@@ -1,4 +1,4 @@
-"""Desks of different protocol versions exchange no records."""
+"""A desk copies the records of a peer of an earlier protocol version, and gives it none."""
 
 import json
 
@@ -11,17 +11,18 @@ RECORD = {"id": "a", "kind": "note", "subject": "", "operator": "A", "created_at
 
 
 @pytest.mark.parametrize(
-    ("fields", "expected_text"),
+    ("fields", "expected_text", "expected_records"),
     [
-        ({}, "runs release 0.4.0 or earlier. Upgrade the desk at http://127.0.0.1"),
+        ({}, "runs release 0.4.0 or earlier. Upgrade the desk at http://127.0.0.1", [RECORD]),
         (
             {"protocol_version": PROTOCOL_VERSION + 1, "records": [RECORD | {"kind": "later"}]},
             f"uses protocol version {PROTOCOL_VERSION + 1}. Upgrade this desk.",
+            [],
         ),
     ],
 )
 def test_a_peer_of_another_version_is_refused_until_it_has_the_same(
-    create_desk, start_server, fields, expected_text
+    create_desk, start_server, fields, expected_text, expected_records
 ):
     page = {"epoch": "e", "offset": 1, "records": [RECORD]}
     peer = start_server(body=json.dumps(page | fields).encode())
@@ -29,7 +30,7 @@ def test_a_peer_of_another_version_is_refused_until_it_has_the_same(
     (problem,) = wait_until(lambda: desk.get_json("/api/health")["problems"])
     assert "has another version" in problem
     assert expected_text in problem
-    assert desk.get_json("/api/records")["records"] == []
+    assert desk.get_json("/api/records")["records"] == expected_records
     peer.body = json.dumps(page | {"protocol_version": PROTOCOL_VERSION}).encode()
     wait_until(lambda: not desk.get_json("/api/health")["problems"])
     assert desk.get_json("/api/records")["records"] == [RECORD]

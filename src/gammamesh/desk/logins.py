@@ -69,12 +69,12 @@ def _describe_late_action(record: Record, ending: Record) -> Conflict:
 
 
 class LoginDirectory:
-    def __init__(self, credentials: Credentials, log: OperatorLog) -> None:
+    def __init__(self, credentials: Credentials, secret: str, log: OperatorLog) -> None:
         self._log = log
         self.logins: dict[str, Login] = {}
         self.late_actions: list[Conflict] = []
         """The actions that a desk took from a login or session that another had already ended."""
-        self._secret = credentials.operator_token
+        self._secret = secret
         self._token_hashes = {
             "viewer": hash_token(credentials.viewer_token),
             "operator": hash_token(credentials.operator_token),

@@ -13,7 +13,7 @@ from pathlib import Path
 from msgspec import structs
 
 from gammamesh.desk.conditions import build_site_attention
-from gammamesh.desk.credentials import Credentials
+from gammamesh.desk.credentials import Credentials, derive_signing_secret
 from gammamesh.desk.geocoder import ReverseGeocoder
 from gammamesh.desk.geography import Geography
 from gammamesh.desk.identification.identifier import Identifier
@@ -129,8 +129,9 @@ class Desk:
         store.replace_records(migrated.values())
         records = (migrated.get(record.id, record) for record in initial.records)
         self.log = OperatorLog(store, plan.desk_index, records)
-        self.logins = LoginDirectory(options.credentials, self.log)
-        self.links = LinkSigner(options.credentials.operator_token, options.deployment_id)
+        signing_secret = derive_signing_secret(options.credentials, plan)
+        self.logins = LoginDirectory(options.credentials, signing_secret, self.log)
+        self.links = LinkSigner(signing_secret, options.deployment_id)
         self.outbox = Outbox(
             store,
             config.desk,
@@ -184,7 +185,13 @@ class Desk:
         self.coverage = CoverageCache(plan.layouts, config.detection)
         credentials = options.credentials
         self.peers = [
-            PeerFollower(url, credentials.operator_token, options.peer_tls_context, self.log)
+            PeerFollower(
+                url,
+                credentials.operator_token,
+                options.peer_tls_context,
+                self.log,
+                initial.peer_cursors.get(url),
+            )
             for url in options.peer_urls
         ]
         self.watch_log = WatchLog(store, plan.desk_index, self.peers)
@@ -261,6 +268,7 @@ class Desk:
             await asyncio.sleep(CHECKPOINT_INTERVAL_S / self.clock.speed)
             await self.store.write_evidence_times(self.statuses.evidence_times_s)
             await self.store.write_incident_checkpoint(self.supervisor.build_checkpoint())
+            await self.store.write_peer_cursors({peer.url: peer.cursor for peer in self.peers})
 
     async def _run_inspections(self) -> None:
         """Reading the statuses also keeps the outages current while no client asks for them."""
@@ -438,13 +446,7 @@ class Desk:
 
     def list_problems(self) -> list[str]:
         """Describe the faults of this desk itself."""
-        problems = [
-            f"The other desk, at {peer.url}, "
-            f"{'has another version' if peer.is_refused else 'does not answer'}. "
-            f"Its new records are missing here, and only this desk holds its own: {peer.last_error}"
-            for peer in self.peers
-            if peer.last_error is not None
-        ]
+        problems = [peer.describe_error() for peer in self.peers if peer.last_error is not None]
         if refusals := self.link.describe_refusals(self.clock.get_now()):
             problems.append(f"Nodes of another version ({len(refusals)}): {refusals[0]}")
         if self.webhook is not None and self.webhook.last_error is not None:

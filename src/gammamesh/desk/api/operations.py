@@ -1,10 +1,11 @@
 """Responses to incidents, outages and inspection items; handovers; the audit trail."""
 
 import dataclasses
+import math
 import time
-from itertools import islice
 from typing import Annotated, Any
 
+import msgspec
 from fastapi import APIRouter, HTTPException, Query, Request, Response
 from msgspec import Meta
 
@@ -43,6 +44,8 @@ from gammamesh.model.decision import Verdict
 from gammamesh.model.version import PROTOCOL_VERSION, describe_version_mismatch
 
 RECORD_PAGE_SIZE = 1000
+PEER_PAGE_BYTES = 32_000
+"""A page for a desk ends once it has this size, so that it arrives in time over a slow link."""
 RECENT_HANDOVER_COUNT = 3
 REPEATED_SIGNATURE_S = 60.0
 
@@ -270,7 +273,7 @@ async def list_records(
     log = desk.log
     if protocol_version not in (None, PROTOCOL_VERSION):
         return build_json_response(RecordPage(log.epoch, 0, []))  # The caller reports the mismatch.
-    is_continued = epoch == log.epoch and offset <= len(log.records)
+    is_continued = offset <= len(log.records) and epoch in (log.epoch, log.get_digest(offset))
     offset *= is_continued
     if stored_by not in (None, log.epoch):
         require_role(desk, authorization, "admin")
@@ -281,11 +284,14 @@ async def list_records(
         await log.wait_for_records(offset, wait_s)
     is_admin = require_role(desk, authorization, "viewer").has_role("admin")
     records: list[Record] = []
-    for record in islice(log.records, offset, None):
-        if len(records) == RECORD_PAGE_SIZE:
-            break
+    free_bytes = math.inf if protocol_version is None else PEER_PAGE_BYTES
+    while offset < len(log.records) and len(records) < RECORD_PAGE_SIZE and free_bytes > 0:
+        record = log.records[offset]
         offset += 1
         if is_admin or not desk.logins.is_login_record(record):
             records.append(record)
+            free_bytes -= len(msgspec.json.encode(record))
     sequences = None if stored_by is None else desk.list_sequences()
-    return build_json_response(RecordPage(log.epoch, offset, records, sequences))
+    digest, is_last = log.get_digest(offset), offset == len(log.records)
+    page = RecordPage(log.epoch, offset, records, sequences, digest=digest, is_last=is_last)
+    return build_json_response(page)

@@ -1,6 +1,7 @@
 """The durable set of operator records, indexed by subject and kind."""
 
 import asyncio
+import hashlib
 import math
 import time
 import uuid
@@ -45,7 +46,8 @@ DESK_FIELDS = (
 class OperatorLog:
     """`listeners` get each new group of records once the store has taken it.
 
-    An offset into `records` is valid only with the same `epoch`, which changes at each start.
+    An offset into `records` is valid only with the same `epoch`, which changes at each start, or
+    with the same `get_digest`.
     Another desk has stored the first `replicated_count`. Hold `lock` from a check to its append.
     """
 
@@ -55,6 +57,7 @@ class OperatorLog:
         self.epoch = uuid.uuid4().hex
         self.records: list[Record] = []
         self._offsets: dict[str, int] = {}
+        self._digests: list[str] = []
         self._confirmed_at = -math.inf
         self.lock = asyncio.Lock()
         self.by_id: dict[str, Record] = {}
@@ -114,6 +117,10 @@ class OperatorLog:
     def has_recent_reader(self) -> bool:
         """True while another desk is copying the records."""
         return time.monotonic() - self._confirmed_at < READER_TIMEOUT_S
+
+    def get_digest(self, offset: int) -> str:
+        """Return a digest of the ids, kinds and subjects of the records before `offset`."""
+        return self._digests[offset - 1] if offset else self.epoch
 
     def was_stored_at_start(self, record_id: str) -> bool:
         return self._offsets.get(record_id, math.inf) < self._initial_count
@@ -177,6 +184,7 @@ class OperatorLog:
         records = list(self.records)
         for index in self.records, self._offsets, self.by_id, self.by_subject, self.by_kind:
             index.clear()
+        self._digests.clear()
         self._index_records(records)
         pairs = zip(records, self.records, strict=True)
         self._notify_listeners([new for old, new in pairs if new != old])
@@ -197,6 +205,8 @@ class OperatorLog:
             if record.id not in self.by_id:
                 self.by_id[record.id] = record
                 self._offsets[record.id] = len(self.records)
+                text = repr((self._digests[-1:], record.id, record.kind, record.subject))
+                self._digests.append(hashlib.blake2b(text.encode(), digest_size=8).hexdigest())
                 self.records.append(record)
                 self.by_subject[record.subject].append(record)
                 self.by_kind[record.kind].append(record)

@@ -13,6 +13,7 @@ import msgspec
 from gammamesh.desk.change_signal import ChangeSignal
 from gammamesh.desk.incidents.operator_log import OperatorLog
 from gammamesh.desk.outbound import OutboundClient, RequestError
+from gammamesh.desk.types.cursor import RecordCursor
 from gammamesh.desk.types.schema import RecordPage
 from gammamesh.model.version import PROTOCOL_VERSION, describe_version_mismatch
 from gammamesh.runtime.logs import log_event
@@ -42,25 +43,31 @@ class _IncidentRegions(msgspec.Struct):
 
 
 class PeerFollower:
-    """Starts from the peer's first record after either desk restarts; merging is idempotent.
+    """Continues at `cursor`. The peer starts over if it has other records before that.
 
     Each request confirms that the records before its offset are on this desk's disk.
-    A peer of another protocol version is refused: `is_refused` is set, and `last_error` says why.
+    A peer of another protocol version gets no records: `is_refused` is set, and `last_error` says
+    why. If it `is_older`, its own are still copied, since they have a released stored format.
     """
 
     def __init__(
-        self, url: str, token: str, tls_context: ssl.SSLContext | None, log: OperatorLog
+        self,
+        url: str,
+        token: str,
+        tls_context: ssl.SSLContext | None,
+        log: OperatorLog,
+        cursor: RecordCursor | None,
     ) -> None:
         self.url = url
         self.last_error: str | None = None
-        self.is_refused = False
+        self.is_refused = self.is_older = False
+        self.cursor = cursor or RecordCursor()
         self._log = log
         self._headers = {"Authorization": f"Bearer {token}"}
         self._client = OutboundClient(tls_context, TIMEOUT_S)
         self._checked_at = -math.inf
         self._checked = ChangeSignal()
         self._sequences: list[int] = []
-        self._page = RecordPage("", 0, [])
 
     @property
     def is_checked(self) -> bool:
@@ -72,6 +79,13 @@ class PeerFollower:
         await self._checked.wait_until(
             lambda: self.is_checked or self.last_error is not None, TIMEOUT_S
         )
+
+    def describe_error(self) -> str:
+        state = "has another version" if self.is_refused else "does not answer"
+        effect = "Its new records are missing here, and only this desk holds its own"
+        if self.is_refused and self.is_older:
+            effect = "It lacks the new records of this desk, so revoke anything at both desks"
+        return f"The other desk, at {self.url}, {state}. {effect}: {self.last_error}"
 
     def may_be_ahead(self, sequences: list[int]) -> bool:
         """Return False only if the peer has just said that it has no decision after `sequences`."""
@@ -87,7 +101,8 @@ class PeerFollower:
         """Return whether the peer answered. A long poll's sequences can be WAIT_S old."""
         try:
             async with asyncio.timeout(SEQUENCES_TIMEOUT_S):
-                page = await self._fetch_page(self._page, wait_s=0)
+                page, version = await self._fetch_page(wait_s=0)
+            self._check_version(version)
         except (RequestError, msgspec.DecodeError, UnicodeDecodeError, TimeoutError):
             return False
         self._sequences = page.sequences or []
@@ -112,10 +127,7 @@ class PeerFollower:
             while True:
                 started_at = time.monotonic()
                 try:
-                    page = self._page = await self._copy_next_page(self._page)
-                    self.last_error, self._sequences = None, page.sequences or []
-                    self.is_refused = False
-                    if not page.records:
+                    if await self._copy_next_page():
                         self._checked_at = started_at
                         self._checked.notify()
                 except (
@@ -130,22 +142,34 @@ class PeerFollower:
                     self.is_refused = is_refused
                     self.last_error, self._checked_at = str(error), started_at
                     self._checked.notify()
-                    self._page = RecordPage("", 0, [])
                     await asyncio.sleep(RETRY_INTERVAL_S)
 
-    async def _fetch_page(self, previous: RecordPage, wait_s: int) -> RecordPage:
-        parameters = {"epoch": previous.epoch, "offset": previous.offset, "wait_s": wait_s}
+    async def _fetch_page(self, wait_s: int) -> tuple[RecordPage, int | None]:
+        """Return the page after `cursor`, and the peer's protocol version."""
+        parameters = {"epoch": self.cursor.epoch, "offset": self.cursor.offset, "wait_s": wait_s}
         if self._log.is_durable:
             parameters["stored_by"] = self._log.epoch
         parameters["protocol_version"] = PROTOCOL_VERSION
         body = await self.fetch_document("/api/records", **parameters)
         version = msgspec.json.decode(body, type=_PageHeader).protocol_version
+        self.is_older = (version or 0) < PROTOCOL_VERSION
+        if not self.is_older:
+            self._check_version(version)
+        return msgspec.json.decode(body, type=RecordPage), version
+
+    def _check_version(self, version: int | None) -> None:
         if version != PROTOCOL_VERSION:
             peer_name = f"the desk at {self.url}"
             raise VersionMismatchError(describe_version_mismatch(peer_name, version, "this desk"))
-        return msgspec.json.decode(body, type=RecordPage)
 
-    async def _copy_next_page(self, previous: RecordPage) -> RecordPage:
-        page = await self._fetch_page(previous, WAIT_S if self.is_checked else 0)
+    async def _copy_next_page(self) -> bool:
+        """Return whether this desk now has all records that the peer had when it answered."""
+        page, version = await self._fetch_page(WAIT_S if self.is_checked else 0)
         await self._log.merge(page.records)
-        return page
+        previous, self.cursor = self.cursor, RecordCursor(page.digest or page.epoch, page.offset)
+        is_complete = page.is_last or self.cursor == previous
+        if is_complete or not self.is_older:
+            self._check_version(version)
+            self.last_error, self._sequences = None, page.sequences or []
+            self.is_refused = False
+        return is_complete

@@ -17,6 +17,7 @@ from gammamesh.desk.store.attachment_files import AttachmentFiles
 from gammamesh.desk.store.position_file import PositionFile
 from gammamesh.desk.store.reserve import ReserveFile
 from gammamesh.desk.types.checkpoint import IncidentCheckpoint
+from gammamesh.desk.types.cursor import RecordCursor
 from gammamesh.desk.types.histories import ReceivedDecision, RegionIncidentHistory, update_histories
 from gammamesh.desk.types.notification import Notification
 from gammamesh.desk.types.records import Record
@@ -66,6 +67,7 @@ PUT_WATCH_SEGMENT = "INSERT OR REPLACE INTO watch_log VALUES (?, ?, ?, ?)"
 EVIDENCE_PREFIX = "evidence."
 ATTENTION_PREFIX = "attention."
 UNWATCHED_PREFIX = "unwatched."
+PEER_CURSOR_PREFIX = "peer."
 CHECKPOINT_NAME = "incident_checkpoint"
 WRITE_TIMEOUT_S = 5.0
 RESERVE_TIMEOUT_S = 5.0
@@ -91,6 +93,7 @@ class StoredDesk(NamedTuple):
     acceptances: dict[tuple[int, int], Acceptance]
     records: list[Record]
     replicated_count: int
+    peer_cursors: dict[str, RecordCursor]
     evidence_times_s: dict[int, int]
     unwatched_regions: set[int]
     attention_times: dict[str, float]
@@ -234,6 +237,10 @@ class DeskStore:
             replicated_count=execute(
                 "SELECT coalesce(max(value), 0) FROM counters WHERE name = 'replicated'"
             ).fetchone()[0],
+            peer_cursors={
+                url: _decode_row(body, RecordCursor)
+                for url, body in self._select_counters(PEER_CURSOR_PREFIX).items()
+            },
             evidence_times_s={
                 int(name): time_s for name, time_s in self._select_counters(EVIDENCE_PREFIX).items()
             },
@@ -318,6 +325,15 @@ class DeskStore:
 
     async def write_replicated_count(self, count: int) -> None:
         await self._write({(PUT_COUNTER, "replicated"): (count,)})
+
+    async def write_peer_cursors(self, cursors: Mapping[str, RecordCursor]) -> None:
+        """By the peer's URL. A commit takes all unwritten rows, so none precedes its records."""
+        await self._write(
+            {
+                (PUT_COUNTER, PEER_CURSOR_PREFIX + url): (_encode_row(item),)
+                for url, item in cursors.items()
+            }
+        )
 
     async def write_evidence_times(self, times_s: Mapping[int, int]) -> None:
         """Store, by region, a site time that its newest reading does not precede."""

@@ -12,6 +12,7 @@ import zlib
 from typing import NamedTuple
 
 import numpy as np
+from msgspec import Struct
 from numpy.typing import NDArray
 
 RegionNumbers = NDArray[np.uint32]
@@ -19,6 +20,13 @@ RegionNumbers = NDArray[np.uint32]
 VERSION = "1"
 MAX_REGION_COUNT = 1 << 14
 SEQUENCE_TYPE = np.dtype("<u4")
+
+
+class RecordCursor(Struct, frozen=True):
+    """The parameters with which `/api/records` continues after a page."""
+
+    epoch: str = ""
+    offset: int = 0
 
 
 class Cursor(NamedTuple):

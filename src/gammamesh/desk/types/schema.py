@@ -427,7 +427,9 @@ class DeskHealth(Struct, kw_only=True):
 class RecordPage(Struct):
     """Pass `epoch` and `offset` back to continue after these records.
 
-    `sequences` has each region's newest decision at this desk, for a request with `stored_by`.
+    `digest` can take the place of `epoch`, and stays valid when the desk restarts. No record
+    follows a page that `is_last`. `sequences` has each region's newest decision at this desk, for a
+    request with `stored_by`.
     """
 
     epoch: str
@@ -435,6 +437,8 @@ class RecordPage(Struct):
     records: list[Record]
     sequences: list[int] | None = None
     protocol_version: int = PROTOCOL_VERSION
+    digest: str | None = None
+    is_last: bool = False
 
 
 class DetectorReadings(Struct):
