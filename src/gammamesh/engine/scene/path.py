@@ -1,11 +1,12 @@
 """A source on a path: a component whose signature depends on time.
 
-    cps[t, slot] = strength flux(range) exp(radial depth + beams(t) . harmonics + scatter[slot])
+    cps[t, slot] = strength flux(range) exp(buildup depth + beams(t) . harmonics + scatter[slot])
 
-The position is a linear spline. `depth` is the range in attenuation lengths, and the harmonics are
-those of the slot's bearing. The beams drift, because a shield turns with its carrier. A slot's
-scatter has a constant term, and two that vary with the bearing, because what stands between a
-detector and the source changes along the path. A path of one knot stands.
+The position is a linear spline. `depth` is the range in attenuation lengths, and `buildup` is the
+parameter `radial`, saturated at 1. The harmonics are those of the slot's bearing. The beams drift,
+because a shield turns with its carrier. A slot's scatter has a constant term, and two that vary
+with the bearing, because what stands between a detector and the source changes along the path. A
+path of one knot stands.
 """
 
 import functools
@@ -127,6 +128,9 @@ def _evaluate_path(
     """
     shape = len(points_m), coordinates.shape[1]
     factors, exponents, slopes = np.empty(shape), np.empty(shape), np.ones((TERM_COUNT, *shape))
+    # buildup <= 1, so the rate falls at least as 1 / range^2. A flatter one would fit rain.
+    buildup = math.tanh(radial) if radial > 0 else radial
+    buildup_slope = 1 - max(buildup, 0.0) ** 2
     for row in range(len(points_m)):
         (x_m, y_m), (beam_x, beam_y, lobe_x, lobe_y) = points_m[row], beams[row]
         for slot in range(shape[1]):
@@ -137,17 +141,17 @@ def _evaluate_path(
             cos2, sin2 = cos * cos - sin * sin, 2 * cos * sin
             own_x, own_y = beam_x + scatter[1, slot], beam_y + scatter[2, slot]
             first, second = own_x * cos + own_y * sin, lobe_x * cos2 + lobe_y * sin2
-            outward = (2 + first + 2 * second) * inverse + (1 - radial) * attenuation_per_m
+            outward = (2 + first + 2 * second) * inverse + (1 - buildup) * attenuation_per_m
             slopes[X, row, slot] = (
                 outward * cos - (own_x + 2 * (lobe_x * cos + lobe_y * sin)) * inverse
             )
             slopes[Y, row, slot] = (
                 outward * sin - (own_y + 2 * (lobe_y * cos - lobe_x * sin)) * inverse
             )
-            slopes[RADIAL, row, slot] = depth
+            slopes[RADIAL, row, slot] = buildup_slope * depth
             slopes[BEAMS, row, slot], slopes[BEAMS + 1, row, slot] = cos, sin
             slopes[BEAMS + 2, row, slot], slopes[BEAMS + 3, row, slot] = cos2, sin2
-            exponent = scatter[0, slot] + radial * depth + first + second
+            exponent = scatter[0, slot] + buildup * depth + first + second
             exponents[row, slot] = min(max(exponent, MIN_EXPONENT), MAX_EXPONENT) - depth
             factors[row, slot] = coordinates[3, slot] * (reference_m * inverse) ** 2
     return factors, exponents, slopes

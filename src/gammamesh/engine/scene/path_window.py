@@ -18,6 +18,7 @@ from gammamesh.engine.background.changes import Change, build_inputs
 from gammamesh.engine.background.history import Fit, History
 from gammamesh.engine.background.readings import sum_rows
 from gammamesh.engine.geometry import Geometry
+from gammamesh.engine.parameters import PARAMETERS
 from gammamesh.engine.scene.detectors import Background, Detectors
 from gammamesh.engine.scene.path import KNOT_S, Path, build_basis
 
@@ -89,9 +90,10 @@ class PathWindow:
         index = min(fit.find_bin(first_s), len(fit.outputs) - 1)
         state = fit.states[index]
         references_cps, responses_cps = state[smoother.REFERENCE], state[smoother.RESPONSE]
-        self.detectors = build_detectors(geometry, fit, index)
+        self.detectors, self._responses_cps = build_detectors(geometry, fit, index), responses_cps
         totals, exposures_s = sum_rows(history.read_counts(first_s, end_s), edges_s - first_s)
         self._is_read = (exposures_s > 0) & (references_cps > 0)
+        self._is_wet = fit.get_peak_wetness(index) > PARAMETERS.dry_field
 
         rates = smoother.predict_rates(
             state, fit.weathers[index], state[smoother.FIELD], fit.repeat_sd
@@ -163,9 +165,18 @@ class PathWindow:
         return np.log(sds + flickers + self._scales / (2 * self.flicker)) / self.flicker, sds
 
     def compute_residuals(self, excess_cps: Floats) -> tuple[Floats, Floats]:
-        """Return the standardized residuals [bins, slots] of `excess_cps`, and 1 / sd."""
+        """Return the standardized residuals [bins, slots] of `excess_cps`, and 1 / sd.
+
+        In rain they exclude each bin's common rise. The field is fitted after the paths have been
+        subtracted, so a path that gained from its error would absorb more rain with each fit.
+        """
         expected, sds = self._stabilize_variance(np.maximum(excess_cps, -self._rates_cps / 2))
-        return (self._observed - expected) * self._is_read, self._is_read / sds
+        residuals, weights = (self._observed - expected) * self._is_read, self._is_read / sds
+        if self._is_wet:
+            pattern = weights * self._responses_cps
+            scores = np.vecdot(pattern, residuals.clip(-HUBER_SIGMAS, HUBER_SIGMAS))
+            residuals -= pattern * (scores / (np.vecdot(pattern, pattern) + 1e-30))[:, None]
+        return residuals, weights
 
     def add_step(self, first_s: int, steps_cps: Floats) -> "PathWindow":
         """Return a window with one more level, the last, whose loading steps at `first_s`."""
