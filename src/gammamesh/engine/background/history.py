@@ -204,7 +204,7 @@ class History:
         self._field = field
         self._active = active
         self._slot_count = len(active)
-        self.store = ReadingStore(self._slot_count)
+        self.store = ReadingStore(field.geometry.nearest_slots)
         self.store.pages, self.store.late_pages = state.pages, set(state.late_pages)
         self.cleaner = Cleaner(field.geometry, state, self.store)
         self.passages = Passages(state)

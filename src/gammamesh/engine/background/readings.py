@@ -3,6 +3,7 @@
 from collections.abc import Callable
 
 import numpy as np
+from numpy.lib.stride_tricks import sliding_window_view
 
 from gammamesh.engine.arrays import NEVER_S, Counts, Flags, Floats, Indexes, compile_kernel
 from gammamesh.model.intervals import Interval, merge_intervals
@@ -18,6 +19,13 @@ LATE_S = 16
 FILL_PAUSE_S, FILL_TIMEOUT_S = 6, 64
 """[tuned] A backfill is filling an incomplete page until it pauses or lasts this long. A region's
 detectors deliver a run of 48 s each in about 48 s."""
+
+HOLE_SHAPES, HOLE_NEIGHBOR_COUNT = ((2, 8), (3, 4), (5, 2)), 4
+"""[spec] A hole can hide a source. In one, that many of a slot and its nearest neighbors all lack
+that many consecutive seconds. One slot makes no hole, because it cannot raise an alarm alone."""
+
+FILLED_HALO_SHARE = 0.8
+"""[spec] Of the halo's readings in a page. The radio loses some for good, in runs of many slots."""
 
 RESTORED_PAGE_COUNT = 8
 """Pages are restored in aligned groups of this many, because each read of the archive is slow."""
@@ -97,6 +105,16 @@ def _find_read_slots(counts: Counts) -> Flags:
     return is_read
 
 
+def _has_hole(is_missing: Flags, neighborhoods: Indexes) -> bool:
+    """Return whether a row of slots in `neighborhoods` has a hole in `is_missing` [rows, slots]."""
+    for slot_count, length_s in HOLE_SHAPES:
+        if length_s <= len(is_missing):
+            is_run = np.asarray(sliding_window_view(is_missing, length_s, axis=0).all(axis=2))
+            if (is_run * is_run[:, neighborhoods].sum(axis=2) >= slot_count).any():
+                return True
+    return False
+
+
 def join_pages(
     get_page: Callable[[int], Counts | None],
     first_s: int,
@@ -124,8 +142,9 @@ class ReadingStore:
     Their consumers remove them. So does that of `oldest_write_s`, the oldest new reading's second.
     """
 
-    def __init__(self, slot_count: int) -> None:
-        self._slot_count = slot_count
+    def __init__(self, nearest_slots: Indexes) -> None:
+        self._slot_count = len(nearest_slots)
+        self._neighborhoods = nearest_slots[:, : HOLE_NEIGHBOR_COUNT + 1]
         self.pages: dict[int, Counts] = {}
         self.changed_pages: set[int] = set()
         self.late_pages: set[int] = set()
@@ -154,7 +173,8 @@ class ReadingStore:
         """Return the late pages that are about to get more readings. The others are due for a test.
 
         A neighbor's late readings may never arrive, so the first test of a page awaits only the
-        seconds that a part of the slots `is_own` has read. A further test awaits all readings.
+        seconds that a part of the slots `is_own` has read. A further test awaits all seconds, and
+        the halo.
         """
         self._due_s = {n: s for n, s in self._due_s.items() if now_s < s + FILL_TIMEOUT_S}
         since_s = {number: self._filling_since_s.get(number, now_s) for number in self.late_pages}
@@ -169,11 +189,22 @@ class ReadingStore:
         return set(self._filling_since_s)
 
     def _is_incomplete(self, number: int, is_own: Flags, now_s: int) -> bool:
-        """Return whether page `number` lacks overdue readings that its next test awaits."""
-        is_missing = self.pages[number][: max(now_s - LATE_S - number * PAGE_S, 0)] < 0
-        if number in self._due_s:
+        """Return whether page `number` lacks overdue readings that its next test awaits.
+
+        Every page lacks some readings for good, so only a hole starts the wait. A slot without a
+        reading in that page or the last LATE_S is silent, which the coverage accounts for.
+        """
+        page, is_retest = self.pages[number], number in self._due_s
+        is_missing = page[: max(now_s - LATE_S - number * PAGE_S, 0)] < 0
+        if not is_retest:
+            is_missing &= is_own & ~is_missing[:, is_own].all(axis=1, keepdims=True)
+        if number in self._filling_since_s:
             return bool(is_missing.any())
-        return bool((is_missing[:, is_own].any(axis=1) != is_missing[:, is_own].all(axis=1)).any())
+        is_live = _find_read_slots(page) | self.find_read_slots(now_s - LATE_S, now_s + 1)
+        is_halo_missing = is_missing[:, is_live & ~is_own]
+        if is_halo_missing.sum() > (1 - FILLED_HALO_SHARE) * is_halo_missing.size:
+            return True
+        return _has_hole(is_missing & is_live & is_own, self._neighborhoods)
 
     def is_filling(self, span: Interval, now_s: int) -> bool:
         """Return whether a page of `span` is late, or got a late reading within FILL_PAUSE_S."""
