@@ -237,14 +237,14 @@ def test_alarm_escalates_after_the_timeout_each_time(desk, clock):
         desk.report(strength_cps=strength_cps)
 
 
-def test_queue_has_sounding_incidents_first_then_threats_then_the_strongest(virtual_desk):
+def test_queue_has_threats_first_then_the_strongest_whether_or_not_they_sound(virtual_desk):
     strengths = {"cleared": 9000, "seen": 500, "threat": 5, "weak": 4, "strong": 2000}
     sources = [build_estimate(name, 10_000, float(cps)) for name, cps in strengths.items()]
     virtual_desk.publish(0, *sources)
     for name, disposition in (("cleared", "innocent"), ("seen", None), ("threat", "threat")):
         virtual_desk.respond(name, disposition)
     order = [incident.incident for incident in virtual_desk.projection.list_by_severity()]
-    assert order == ["strong", "weak", "threat", "seen", "cleared"]
+    assert order == ["threat", "strong", "seen", "weak", "cleared"]
 
 
 @given(st.permutations([0, 0, 0, 1, 1, 2, 2]))

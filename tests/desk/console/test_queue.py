@@ -31,13 +31,13 @@ def test_an_acknowledged_alarm_sounds_when_it_loses_its_signal(screen):
     screen.desk.post_action("/api/incidents/0-2/acknowledge")
     screen.publish(threat)
     assert screen.desk.get_json("/api/incidents/0-2")["changes"] == ["The signal has been lost"]
-    expect(screen.headline).to_contain_text("Signal lost")
-    expect(screen.banner).to_contain_text("Threat")
+    expect(screen.headline).to_contain_text("Threat")
+    expect(screen.banner.locator(".strip")).to_contain_text("Signal lost")
     expect_sound(screen.page, "alarm")
     screen.acknowledge()
 
 
-def test_a_live_alarm_leads_the_banner_before_lost_signals(screen):
+def test_a_live_alarm_stays_in_the_banner_below_stronger_lost_signals(screen):
     lost = [build_alarm_source(f"0-{n}", 40.0, x_m=50.0 * n) for n in (3, 4)]
     screen.publish(SOURCE, *lost)
     screen.publish(SOURCE)
@@ -112,3 +112,22 @@ def test_an_address_without_its_id_shows_the_queue(screen):
         screen.open_view(view)
         expect(screen.panel.locator(".back")).to_have_count(0)
         expect(screen.get_card(SOURCE.incident)).to_be_visible()
+
+
+@pytest.mark.parametrize("is_lost", [False, True])
+def test_the_strongest_source_leads_before_35_that_sound(screen, is_lost):
+    weak = [
+        build_alarm_source(f"0-{n}", 12.0, x_m=60.0 * (n % 6), y_m=60.0 * (n // 6))
+        for n in range(3, 38)
+    ]
+    screen.publish(*weak, build_alarm_source("0-2", 2100.0, x_m=390.0, y_m=390.0))
+    if is_lost:
+        screen.publish(*weak)
+    screen.desk.post_action("/api/incidents/0-2/acknowledge")
+    expect(
+        screen.banner.locator(".summary").get_by_role("button", name="Acknowledge")
+    ).to_have_count(0)
+    expect(screen.banner.locator(".headline")).to_contain_text("Incident 0-2,")
+    expect(screen.panel.locator(".card").first).to_have_attribute("data-key", "0-2")
+    expect(screen.banner.locator(".strip")).to_contain_text("(and 34 more)")
+    expect_sound(screen.page, "alarm")

@@ -152,6 +152,10 @@ def test_click_right_after_an_acknowledgement_does_not_reach_the_next_alarm(
         screen.page.mouse.dblclick(*center, delay=100)
     else:
         screen.desk.post_action("/api/incidents/0-2.2/acknowledge", "Operator 2")
+    if container == "#panel":  # An acknowledged card keeps its position until a stronger alarm.
+        wait_until(lambda: screen.list_records("acknowledgement"))
+        stronger = build_alarm_source("0-3", 900.0, x_m=100.0, y_m=300.0)
+        screen.publish(*screen.desk.link.latest[0].sources, stronger)
     screen.page.wait_for_function("() => window.hasClicked")
     assert list_acknowledged(screen) == ["0-2.2"]
 

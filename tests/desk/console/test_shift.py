@@ -287,8 +287,8 @@ def test_neither_a_stronger_alarm_nor_a_disconnection_hides_an_escalation(page, 
     screen.publish(SOURCE)
     desk.desk.incidents.mark_escalated("0-2")
     screen.publish(SOURCE, build_alarm_source("0-3", 400, x_m=300.0))
-    expect(screen.banner.locator(".strip")).to_contain_text("400 cps")
-    expect(screen.headline).to_contain_text("Escalated")
+    expect(screen.banner.locator(".headline")).to_contain_text("400 cps")
+    expect(screen.banner.locator(".strip")).to_contain_text("Escalated")
     desk.stop()
     expect(screen.banner).to_contain_text("At the last update: Escalated")
 

@@ -172,7 +172,12 @@ function adoptOverview(overview) {
   const unchanged = lagging.filter((seen) => updated.includes(seen));
   const merge = (kept, earlier, current) => {
     const isKept = (item) => kept.some((incident) => incident.incident === item.incident);
-    return [...earlier.filter(isKept), ...current.filter((item) => !isKept(item))];
+    // The desk's order by danger holds, except for what a lagging desk does not list at all.
+    const keptById = new Map(earlier.filter(isKept).map((item) => [item.incident, item]));
+    const listedIds = new Set(current.map((item) => item.incident));
+    const unlisted = [...keptById.values()].filter((item) => !listedIds.has(item.incident));
+    const listed = current.map((item) => (isKept(item) ? keptById.get(item.incident) : item));
+    return [...unlisted, ...listed.filter(Boolean)];
   };
   state.conditions = merge(unchanged, state.conditions, overview.attention.conditions);
   state.incidents = merge(updated, updated, overview.incidents);

@@ -36,6 +36,7 @@ from gammamesh.desk.types.revisions import (
 from gammamesh.desk.types.schema import AcceptedBackground, Conflict, Incident, TrackPoint
 from gammamesh.desk.types.wording import DISPOSITION_HEADLINES, describe_strength
 from gammamesh.model.tolerances import compute_distance_m, is_displaced
+from gammamesh.spectra.result import SourceClass
 
 MIN_TRACK_STEP_M = 3.0
 SUGGESTED_LIMIT_FACTOR = 2.0
@@ -49,6 +50,13 @@ class Entry(NamedTuple):
     revision: Revision
     evidence: Evidence
     assessment: Assessment
+
+
+def _get_class_danger(incident: Incident) -> int:
+    """A source without a class may be industrial, so only strength orders those two."""
+    summary = incident.identification
+    source_class = summary.source_class if summary else SourceClass.UNKNOWN
+    return (source_class is SourceClass.SPECIAL) - source_class.is_harmless
 
 
 class IncidentProjection:
@@ -144,15 +152,16 @@ class IncidentProjection:
         return self.entries.get(members[0])
 
     def list_by_severity(self) -> list[Incident]:
-        """Return the open incidents: escalated, sounding, threats, present, then by strength."""
+        """Return the open incidents: threats first, explained last, else by class and strength.
+
+        No acknowledgement, escalation or loss of signal changes a source's danger, or its position.
+        """
         return sorted(
             self.open_incidents.values(),
             key=lambda item: (
-                not item.escalated,
-                not item.needs_attention,
                 item.disposition != "threat",
                 item.attention == "explained",
-                item.state != "active",
+                -_get_class_danger(item),
                 -item.peak_strength_cps,
                 item.opened_at,
                 item.incident,

@@ -49,9 +49,10 @@ export function summarizeSite() {
     return { status: "starting", icon: "offline", title: "Connecting", detail };
   }
   if (!state.isConnected) return summarizeDisconnection();
-  const waitingCount = state.incidents.filter((incident) => incident.needs_attention).length;
-  return summarizeCondition(listConditions()[0], waitingCount);
+  return summarizeCondition(listConditions()[0], countWaiting());
 }
+
+const countWaiting = () => state.incidents.filter((incident) => incident.needs_attention).length;
 
 function summarizeDisconnection() {
   const since = `${formatTime(state.updateTime / 1000)} (${formatDuration(getOverviewAgeS())} ago)`;
@@ -120,19 +121,23 @@ export function renderBanner({ icon, title, detail, controls }) {
 /** Return `[first summary, count]` for each kind of danger that the headline would otherwise hide. */
 function listStrips() {
   const conditions = [...listConditions()];
-  if (state.isConnected) conditions.shift();
+  const headline = state.isConnected ? conditions.shift() : null;
+  const isPresent = (condition) => getConditionIncident(condition)?.state === "active";
+  const isHeadlineLost = headline?.kind === "incident" && !isPresent(headline);
   const isThreat = (condition) => getConditionIncident(condition)?.disposition === "threat";
-  const listSounding = (name) => conditions.filter(({ sound }) => sound === name);
+  const listSounding = (name) => conditions.filter(({ sound = null }) => sound === name);
   const groups = [
-    listSounding("escalated").filter((condition) => !isThreat(condition)),
-    listSounding("alarm").filter((condition) => !isThreat(condition)),
-    conditions.filter(isThreat),
+    listSounding("escalated"),
+    listSounding("alarm"),
+    listSounding(null).filter(isThreat),
+    listSounding(null).filter((item) => isHeadlineLost && isPresent(item) && !isThreat(item)),
     conditions.filter(({ kind }) => kind === "unwatched"),
   ];
   const summarizeGroup = (group, summarize) => [group[0] && summarize(group[0]), group.length];
   if (!state.isConnected) return groups.map((group) => summarizeGroup(group, summarizeLastKnown));
   groups.push(conditions.filter(({ kind }) => kind === "desk_fault"));
-  const summaries = groups.map((group) => summarizeGroup(group, summarizeCondition));
+  const summarize = (condition) => summarizeCondition(condition, countWaiting());
+  const summaries = groups.map((group) => summarizeGroup(group, summarize));
   return [...summaries, summarizeGroup(listConflicts(), summarizeConflict)];
 }
 
