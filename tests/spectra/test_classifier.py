@@ -103,6 +103,37 @@ def test_background_alone_is_unknown():
     assert (result.source_class, result.reason, result.nuclides) == ("unknown", "no_excess", [])
 
 
+@pytest.mark.parametrize(
+    ("nuclide", "energy_kev"), [("Tc-99m", 1001), ("I-131", 2000), ("I-131", 1100)]
+)
+def test_line_that_the_fit_leaves_beside_a_strong_patient_is_not_harmless(nuclide, energy_kev):
+    spectrum, background = measure({(nuclide, "patient"): 4000}, 300, edges_kev=CHANNEL_EDGES_KEV)
+    assert identify_spectrum(spectrum, background).source_class == "medical"
+    spectrum.counts[np.searchsorted(CHANNEL_EDGES_KEV, energy_kev)] += 675
+    result = identify_spectrum(spectrum, background)
+    assert (result.source_class, result.reason) == ("unknown", "poor_fit")
+
+
+def test_excess_that_no_source_fits_is_no_background():
+    spectrum, background = measure({}, 600)
+    spectrum.counts[[3, 9, 15, 21, 27]] += 20_000
+    result = identify_spectrum(spectrum, background)
+    assert (result.reason, result.excess_count) == ("poor_fit", pytest.approx(1e5, rel=0.02))
+
+
+def test_excess_below_the_bins_is_no_background():
+    spectrum, background = measure({}, 600, edges_kev=CHANNEL_EDGES_KEV)
+    assert identify_spectrum(spectrum, background).reason == "no_excess"
+    spectrum.counts[0] += 20_000
+    assert identify_spectrum(spectrum, background).reason == "poor_fit"
+
+
+def test_wrong_live_time_is_no_background():
+    spectrum, background = measure({}, 600)
+    background = dataclasses.replace(background, live_time_s=3.6)
+    assert identify_spectrum(spectrum, background).reason != "no_excess"
+
+
 @pytest.mark.parametrize("value", [0, 1e14])
 def test_degenerate_counts_are_unknown(value):
     spectrum = Spectrum(np.full(32, value, float) * (np.arange(32) % 2), BIN_EDGES_KEV, 30)
@@ -166,3 +197,24 @@ def test_command_identifies_a_file(tmp_path, title):
     result = json.loads(subprocess.check_output([*command, *options], cwd=tmp_path))
     assert (result["class"], result["nuclides"][0]["name"]) == ("industrial", "Cs-137")
     assert result["dose_rate_usv_h"] == (pytest.approx(0.1, abs=0.06) if title else None)
+
+
+def test_command_takes_the_measurement_of_a_background_file_with_two_spectra(tmp_path):
+    spectrum, background = measure({("Cs-137", "steel"): 20}, 60, edges_kev=CHANNEL_EDGES_KEV)
+    stored = dataclasses.replace(background, counts=5 * background.counts)
+    calibration = {"coefficients": [30, 3000 / 1024]}
+    for name, spectra in ("source.json", [spectrum]), ("background.json", [background, stored]):
+        result = {
+            key: {
+                "spectrum": item.counts.tolist(),
+                "measurementTime": item.live_time_s,
+                "energyCalibration": calibration,
+            }
+            for key, item in zip(
+                ("energySpectrum", "backgroundEnergySpectrum"), spectra, strict=False
+            )
+        }
+        (tmp_path / name).write_text(json.dumps({"resultData": result}))
+    command = [*GAMMAMESH_COMMAND, "identify", "source.json", "--background", "background.json"]
+    process = subprocess.run(command, cwd=tmp_path, capture_output=True, text=True, check=True)
+    assert "Class: industrial" in process.stdout and "background.json holds two" in process.stderr

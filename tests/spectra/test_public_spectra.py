@@ -16,6 +16,8 @@ from tests.evaluation.detection.test_targets import DATA_DIRECTORY, needs_data
         ("simulated/I131_Phantom.txt", {"medical"}),
         ("simulated/K40_Shielded.txt", {"norm"}),
         ("simulated/Pu239_Shielded_100g.txt", {"special"}),
+        # The screening ranks its source 34th, behind thorium.
+        ("misclassified/U233_Shielded.txt", {"special"}),
         # Their model error was once taken for a second, threatening source.
         ("measured/data_th232_plus_background.xml", {"norm", "unknown"}),
         ("simulated/Th232_Unshielded.txt", {"norm", "unknown"}),

@@ -39,9 +39,14 @@ def run_command(
     coefficients = parse_calibration(calibration)
     spectrum, *backgrounds = read_spectrum_file(spectrum_path, coefficients)
     if background_path is not None:
-        backgrounds = read_spectrum_file(background_path, coefficients)
+        measured, *stored = read_spectrum_file(background_path, coefficients)
+        if not (stored and background_path.samefile(spectrum_path)):
+            backgrounds = [measured]
+            if stored:
+                note = "holds two spectra. Its measurement is used, and not its stored background."
+                typer.echo(f"Note: {background_path} {note}", err=True)
     try:
-        result = identify_spectrum(spectrum, backgrounds[-1] if backgrounds else None)
+        result = identify_spectrum(spectrum, backgrounds[0] if backgrounds else None)
     except InputError as error:
         raise InputError(f"{spectrum_path}: {error}") from None
     dose_rate = None
@@ -58,4 +63,5 @@ def run_command(
     for nuclide in result.nuclides:
         typer.echo(f"  {nuclide.name} ({nuclide.source_class}): {nuclide.probability:.0%}")
     if dose_rate is not None:
-        typer.echo(f"Dose rate above the background: {dose_rate:.2g} µSv/h")
+        relation = "above" if backgrounds else "including"
+        typer.echo(f"Dose rate {relation} the background: {dose_rate:.2g} µSv/h")

@@ -13,10 +13,11 @@ import numpy as np
 from scipy.special import bdtrc, chdtrc, softmax
 
 from gammamesh.model.errors import InputError
-from gammamesh.spectra.fitting import Observation, fit_hypotheses
+from gammamesh.spectra.fitting import Fits, Observation, fit_hypotheses
 from gammamesh.spectra.nuclides import Source
+from gammamesh.spectra.residuals import MAX_EXCESS_SIGMAS, compute_excess_sigmas, has_excess_outside
 from gammamesh.spectra.result import CONCERN_RANKS, Candidate, Identification, SourceClass
-from gammamesh.spectra.screening import Screening
+from gammamesh.spectra.screening import Hypotheses, Screening
 from gammamesh.spectra.spectrum import BIN_COUNT, FloatArray, Spectrum, compute_bin_edges
 from gammamesh.spectra.templates import COMPONENT_COUNT, Templates, build_templates
 
@@ -82,13 +83,31 @@ def identify_spectrum(
     templates: Templates | None = None,
     may_be_rain: bool = True,
 ) -> Identification:
-    """Takes two seconds for the first spectrum with given bins, and then about 0.15 s.
+    """Takes two seconds for the first spectrum with given bins, and then about 0.15 s, or
+    0.5 s for a harmless one, which stands only if it also holds with every source fitted.
 
     Without `may_be_rain`, the caller checks that most of the excess is from a point source.
     """
     templates = templates or _get_templates(tuple(_select_edges(spectrum, background)))
     observation = build_observation(spectrum, background, templates.edges_kev)
-    posterior = _compute_robust_posterior(observation, templates)
+    for is_exhaustive in False, True:
+        posterior = _compute_robust_posterior(observation, templates, is_exhaustive)
+        result = _judge_posterior(
+            posterior, observation, templates.edges_kev, spectrum, background, may_be_rain
+        )
+        if not result.source_class.is_harmless:
+            break
+    return result
+
+
+def _judge_posterior(
+    posterior: Posterior,
+    observation: Observation,
+    edges_kev: FloatArray,
+    spectrum: Spectrum,
+    background: Spectrum | None,
+    may_be_rain: bool,
+) -> Identification:
     classes = np.array([_classify_mixture(sources) for sources in posterior.sources])
     shares = {item: float(posterior.probabilities[classes == item].sum()) for item in SourceClass}
     source_class = max(shares, key=shares.__getitem__)
@@ -103,15 +122,29 @@ def identify_spectrum(
     suspicious_total = posterior.probabilities @ weights
     is_harmless = source_class.is_harmless
     is_high = observation.centers_kev > MIN_HARMLESS_ENERGY_KEV
+    has_source = bool(posterior.sources[best])
+    is_poor_fit = fit_p_value < MIN_FIT
+    if is_harmless or not has_source:  # Both answers reassure, so they must explain all counts.
+        is_timed = spectrum.live_time_s and background and background.live_time_s
+        max_level = 1.0 if is_timed and not has_source else np.inf
+        is_poor_fit = fit_p_value < MIN_HARMLESS_FIT or (
+            background is not None
+            and compute_excess_sigmas(observation, signal, max_level) > MAX_EXCESS_SIGMAS
+        )
+    if not has_source and background is not None:
+        is_poor_fit |= has_excess_outside(spectrum, background, edges_kev)
+    excess_count = signal.sum()
+    if is_poor_fit:
+        excess_count = max(observation.counts.sum() - observation.background.sum(), 0)
     doubts = {
-        "no_excess": not posterior.sources[best],
-        "poor_fit": fit_p_value < (MIN_HARMLESS_FIT if is_harmless else MIN_FIT),
+        "poor_fit": is_poor_fit,
+        "no_excess": not has_source,
         "ambiguous": source_class is SourceClass.UNKNOWN
         or shares[source_class] < MIN_CLASS_PROBABILITY
         or (harmless_share if is_harmless else threat_share) < MIN_SIDE_PROBABILITY,
         "low_energy": is_harmless and signal @ is_high < MIN_HIGH_ENERGY_SHARE * signal.sum(),
         "no_background": is_harmless and background is None,
-        "short_range": is_harmless and templates.edges_kev[-1] < MIN_HARMLESS_RANGE_KEV,
+        "short_range": is_harmless and edges_kev[-1] < MIN_HARMLESS_RANGE_KEV,
         "neutrons": is_harmless and _has_neutron_excess(spectrum, background),
         "rain": is_harmless and may_be_rain and _is_mostly_rain(posterior, observation),
         "masking": is_harmless and harmless_share < MIN_SIDE_PROBABILITY * suspicious_total,
@@ -124,11 +157,11 @@ def identify_spectrum(
         [] if reason in ("no_excess", "poor_fit") else _list_candidates(posterior),
         {item: round(share, 4) for item, share in shares.items()},
         float(f"{fit_p_value:.2g}"),
-        round(float(signal.sum()), 1),
+        round(float(excess_count), 1),
         *(
             np.round(values, 2).tolist()
             for values in (
-                templates.edges_kev,
+                edges_kev,
                 observation.counts,
                 observation.background,
                 observation.background + signal,
@@ -137,16 +170,20 @@ def identify_spectrum(
     )
 
 
-def _compute_robust_posterior(observation: Observation, templates: Templates) -> Posterior:
+def _compute_robust_posterior(
+    observation: Observation, templates: Templates, is_exhaustive: bool
+) -> Posterior:
     """A second source may only be absorbing the first one's model error, given enough counts.
 
     A real one has lines of its own, which remain if the model is trusted less. So average the
     posterior with that for wider errors: if the two differ, no class is certain.
     """
-    posterior = compute_posterior(observation, templates)
+    posterior = compute_posterior(observation, templates, is_exhaustive)
     if len(posterior.sources[int(np.argmax(posterior.probabilities))]) < 2:
         return posterior
-    wide = compute_posterior(observation._replace(error_scale=WIDE_ERROR_SCALE), templates)
+    wide = compute_posterior(
+        observation._replace(error_scale=WIDE_ERROR_SCALE), templates, is_exhaustive
+    )
     return Posterior(
         posterior.sources + wide.sources,
         np.concatenate([posterior.probabilities, wide.probabilities]) / 2,
@@ -156,21 +193,23 @@ def _compute_robust_posterior(observation: Observation, templates: Templates) ->
     )
 
 
-def compute_posterior(observation: Observation, templates: Templates) -> Posterior:
-    screening, bin_count = Screening(templates, observation), len(observation.counts)
+def compute_posterior(
+    observation: Observation, templates: Templates, is_exhaustive: bool
+) -> Posterior:
+    screening, bin_count = Screening(templates, observation, is_exhaustive), len(observation.counts)
     no_components = np.zeros((1, 0, COMPONENT_COUNT, bin_count))
     fits = [fit_hypotheses(observation, no_components, no_components[:, :, :0], np.zeros((1, 0)))]
-    log_priors = [np.zeros(1)]
+    groups = [screening.select_singles(), screening.select_pairs()]
+    fits += (_fit_group(observation, templates, group) for group in groups)
+    if is_exhaustive:
+        log_posteriors = fits[1].log_evidence + groups[0].log_priors
+        groups[0], refined = screening.refine_singles(groups[0], log_posteriors)
+        groups.append(refined)
+        fits.append(_fit_group(observation, templates, refined))
+    log_priors = [np.zeros(1), *(group.log_priors for group in groups)]
     sources: list[list[Source]] = [[]]
-    for hypotheses in screening.select_singles(), screening.select_pairs():
-        parts = [
-            templates.compute_components(hypotheses.instruments, variants)
-            for variants in hypotheses.variants.T
-        ]
-        components, slopes = (np.stack(part, axis=1) for part in zip(*parts, strict=True))
-        fits.append(fit_hypotheses(observation, components, slopes, hypotheses.counts))
-        log_priors.append(hypotheses.log_priors)
-        indexes = templates.source_indexes[hypotheses.variants]
+    for group in groups:
+        indexes = templates.source_indexes[group.variants]
         sources += [[templates.sources[index] for index in row] for row in indexes]
     log_evidence = np.concatenate([fit.log_evidence for fit in fits])
     return Posterior(
@@ -180,6 +219,12 @@ def compute_posterior(observation: Observation, templates: Templates) -> Posteri
         np.concatenate([fit.signal for fit in fits]),
         [row for fit in fits for row in fit.source_counts.tolist()],
     )
+
+
+def _fit_group(observation: Observation, templates: Templates, group: Hypotheses) -> Fits:
+    parts = [templates.compute_components(group.instruments, item) for item in group.variants.T]
+    components, slopes = (np.stack(part, axis=1) for part in zip(*parts, strict=True))
+    return fit_hypotheses(observation, components, slopes, group.counts)
 
 
 def build_observation(

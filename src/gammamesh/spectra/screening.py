@@ -18,6 +18,7 @@ COVARIANCE_SCALE = 1.5
 """Widens the model's errors, since the screening fits no component's weight."""
 TOTAL_ERROR = 0.03
 SINGLE_SOURCE_COUNT, VARIANT_COUNT, MAIN_SINGLE_COUNT = 16, 2, 12
+REFINED_SOURCE_COUNT = 6
 HARMLESS_MAIN_COUNT, OTHER_MAIN_COUNT, MAIN_VARIANT_COUNT = 3, 2, 6
 HARMLESS_PAIR_COUNT, OTHER_PAIR_COUNT = 12, 60
 
@@ -35,8 +36,14 @@ class Hypotheses(NamedTuple):
 
 
 class Screening:
-    def __init__(self, templates: Templates, observation: Observation) -> None:
+    """With `is_exhaustive`, every source is selected: alone, and beside the best harmless one.
+
+    The ranking is only approximate. It can put the true source 34th, behind a harmless neighbor.
+    """
+
+    def __init__(self, templates: Templates, observation: Observation, is_exhaustive: bool) -> None:
         self._templates = templates
+        self._is_exhaustive = is_exhaustive
         self._min_counts = 0.05 * observation.estimate_excess()
         self._is_harmless = np.array([item.source_class.is_harmless for item in templates.sources])
         self._starts = np.searchsorted(templates.source_indexes, range(len(templates.sources) + 1))
@@ -67,8 +74,28 @@ class Screening:
 
     def select_singles(self) -> Hypotheses:
         ranking = np.argsort(-self._source_scores)
-        variant_counts = dict.fromkeys(ranking[:SINGLE_SOURCE_COUNT].tolist(), VARIANT_COUNT)
-        variant_counts |= dict.fromkeys(self._select_mains(), MAIN_SINGLE_COUNT)
+        ranking = ranking if self._is_exhaustive else ranking[:SINGLE_SOURCE_COUNT]
+        variant_counts = dict.fromkeys(ranking.tolist(), VARIANT_COUNT)
+        return self._select_sources(
+            variant_counts | dict.fromkeys(self._select_mains(), MAIN_SINGLE_COUNT)
+        )
+
+    def refine_singles(
+        self, singles: Hypotheses, log_posteriors: FloatArray
+    ) -> tuple[Hypotheses, Hypotheses]:
+        """Return `singles` without a prior for its best-fitted threats, and more variants of those.
+
+        The ranking of one source's variants is as approximate as that of the sources.
+        """
+        sources = self._templates.source_indexes[singles.variants[:, 0]]
+        ranking = sources[np.argsort(-log_posteriors)]
+        threats = list(dict.fromkeys(ranking[~self._is_harmless[ranking]].tolist()))
+        threats = threats[:REFINED_SOURCE_COUNT]
+        log_priors = np.where(np.isin(sources, threats), -np.inf, singles.log_priors)
+        refined = self._select_sources(dict.fromkeys(threats, MAIN_SINGLE_COUNT))
+        return singles._replace(log_priors=log_priors), refined
+
+    def _select_sources(self, variant_counts: dict[int, int]) -> Hypotheses:
         parts = [self._select_variants(*item) for item in variant_counts.items()]
         instruments, variants, log_priors = map(np.concatenate, zip(*parts, strict=True))
         counts = np.maximum(self._unit * self._amplitudes[instruments, variants], self._min_counts)
@@ -89,6 +116,8 @@ class Screening:
                 ranking[~is_harmless[ranking]][:OTHER_PAIR_COUNT],
             ]
         )
+        if self._is_exhaustive:  # The first main is the best harmless source.
+            rows = np.union1d(rows, np.flatnonzero(~self._is_harmless))
         return Hypotheses(*(field[rows[np.isfinite(scores[rows])]] for field in fields))
 
     def _get_variants(self, source: int) -> slice:
