@@ -39,7 +39,20 @@ class Spectrum:
         return np.diff(np.asarray(np.interp(edges_kev, self.edges_kev, totals), np.float64))
 
 
-def compute_channel_edges(coefficients: tuple[float, ...], channel_count: int) -> FloatArray:
+def combine_backgrounds(counts: FloatArray, scales: FloatArray) -> tuple[FloatArray, float]:
+    """Return one background and its scale, for the sum of several detectors' foregrounds.
+
+    `counts` has a row for each detector, and `scales` its foreground's live time over its
+    background's. The scaled result has the mean and the total variance of the scaled rows' sum.
+    """
+    totals = counts.sum(axis=1) + 1
+    scale = float(scales**2 @ totals / (scales @ totals))
+    return scales @ counts / scale, scale
+
+
+def compute_channel_edges(
+    coefficients: tuple[float, ...], channel_count: int, first_channel: int = 0
+) -> FloatArray:
     """Return the edges of an energy calibration: keV = c0 + c1 * channel + c2 * channel**2 ..."""
-    channels = np.arange(channel_count + 1, dtype=np.float64)
+    channels = first_channel + np.arange(channel_count + 1, dtype=np.float64)
     return np.asarray(np.polynomial.polynomial.polyval(channels, coefficients), np.float64)

@@ -10,7 +10,7 @@ from gammamesh.desk.types.identification import DetectorSpectrum, DoseRate
 from gammamesh.spectra.classifier import identify_spectrum
 from gammamesh.spectra.dose import compute_dose_rate
 from gammamesh.spectra.result import Identification, SourceClass
-from gammamesh.spectra.spectrum import BIN_EDGES_KEV, Spectrum
+from gammamesh.spectra.spectrum import BIN_EDGES_KEV, Spectrum, combine_backgrounds
 
 MAX_EXCESS_RATIO = 1.6
 """Over what the incident's strength explains. The rest is rain or another source."""
@@ -34,13 +34,11 @@ def classify_samples(samples: Sequence[Sample], strength_high_cps: float) -> Ide
         [item.foreground.live_time_s / item.background.live_time_s for item in samples]
     )
     backgrounds = np.array([item.background.counts for item in samples])
-    # One background with this scale has the mean and the total variance of the scaled sum.
-    totals = backgrounds.sum(axis=1) + 1
-    scale = float(scales**2 @ totals / (scales @ totals))
+    background_counts, scale = combine_backgrounds(backgrounds, scales)
     time_s = sum(item.foreground.live_time_s for item in samples)
     result = identify_spectrum(
         Spectrum(counts, BIN_EDGES_KEV, time_s),
-        Spectrum(scales @ backgrounds / scale, BIN_EDGES_KEV, time_s / scale),
+        Spectrum(background_counts, BIN_EDGES_KEV, time_s / scale),
         may_be_rain=False,
     )
     exposure = sum(

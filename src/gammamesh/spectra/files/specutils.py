@@ -13,10 +13,11 @@ from tempfile import TemporaryDirectory
 from typing import Any
 
 import msgspec
+import numpy as np
 
 from gammamesh.model.errors import InputError, UnavailableError
 from gammamesh.spectra.files.record import RawSpectrum
-from gammamesh.spectra.spectrum import Role
+from gammamesh.spectra.spectrum import Role, Spectrum, combine_backgrounds
 
 PARSE_TIMEOUT_S = 30
 MAX_MEMORY_BYTES = 2 << 30
@@ -55,18 +56,17 @@ def _parse_file(path: str) -> list[RawSpectrum]:
         measurements
     )
     spectra = []
+    by_role: dict[Role, list[Any]] = {}
     for role in dict.fromkeys(roles.values()):
         selected = [item for item in measurements if roles[item.sourceType()] == role]
         if not (gamma := [item for item in selected if item.numGammaChannels()]):
             continue
-        total = gamma[0]
-        if len(gamma) > 1:
-            samples = sorted({item.sampleNumber() for item in gamma})
-            total = file.sumMeasurements(samples, sorted({item.detectorName() for item in gamma}))
-        edges_kev = list(total.channelEnergies())
+        by_role[role], total = gamma, _sum_measurements(file, gamma)
+        edges_kev, model = list(total.channelEnergies()), total.energyCalibrationModel()
+        is_polynomial = model == SpecUtils.EnergyCalType.Polynomial
         # The library takes a column of channel numbers for energies.
-        is_calibrated = edges_kev[:3] not in ([0, 1, 2], [1, 2, 3]) or (
-            total.energyCalibrationModel() != SpecUtils.EnergyCalType.LowerChannelEdge
+        is_calibrated = model != SpecUtils.EnergyCalType.LowerChannelEdge or not (
+            edges_kev[0] % 1 == 0 and np.all(np.diff(edges_kev[:-1]) == 1)
         )
         is_calibrated &= gamma[0].energyCalibrationModel() not in (
             SpecUtils.EnergyCalType.InvalidEquationType,
@@ -79,10 +79,46 @@ def _parse_file(path: str) -> list[RawSpectrum]:
                 role,
                 total.liveTime() or total.realTime() or None,
                 edges_kev if is_calibrated else None,
+                tuple(total.calibrationCoeffs()) if is_calibrated and is_polynomial else None,
                 neutron_count=sum(neutron_counts) if neutron_counts else None,
             )
         )
+    if len(spectra) == 2:
+        _weight_background(file, by_role, spectra[1])
     return spectra
+
+
+def _sum_measurements(file: Any, measurements: list[Any]) -> Any:
+    if len(measurements) == 1:
+        return measurements[0]
+    samples = sorted({item.sampleNumber() for item in measurements})
+    return file.sumMeasurements(samples, sorted({item.detectorName() for item in measurements}))
+
+
+def _weight_background(file: Any, by_role: dict[Role, list[Any]], background: RawSpectrum) -> None:
+    """Replace the plain sum, which is wrong if detectors differ in their rates and their times."""
+    names = [{item.detectorName() for item in items} for items in by_role.values()]
+    if len(names[1]) < 2 or not (common_names := sorted(names[0] & names[1])):
+        return
+    edges_kev = np.array(_sum_measurements(file, by_role["background"]).channelEnergies())
+    rows, times_s = [], []
+    for name in common_names:
+        totals = [
+            _sum_measurements(file, [item for item in items if item.detectorName() == name])
+            for items in by_role.values()
+        ]
+        own = Spectrum(
+            np.array(totals[1].gammaCounts()), np.array(totals[1].channelEnergies()), None
+        )
+        rows.append(own.rebin_counts(edges_kev))
+        times_s.append([item.liveTime() or item.realTime() for item in totals])
+    if np.min(times_s) > 0:
+        foreground_s, background_s = np.transpose(times_s)
+        counts, scale = combine_backgrounds(np.array(rows), foreground_s / background_s)
+        live_time_s = float(foreground_s.sum() / scale)
+        if background.neutron_count and background.live_time_s:
+            background.neutron_count *= live_time_s / background.live_time_s
+        background.counts, background.live_time_s = counts.tolist(), live_time_s
 
 
 if __name__ == "__main__":
