@@ -68,7 +68,10 @@ def test_package_and_report_have_the_class_and_every_count(site, tmp_path):
     assert json.loads(archive.read("identification.json")) == details
     foreground, background = read_spectra(data := archive.read("spectra-0-1.n42"), "spectra.n42")
     assert foreground.counts == pytest.approx(details["result"]["counts"])
-    assert background.counts.sum() == sum(sum(i["background_counts"]) for i in details["spectra"])
+    scaled = background.counts * foreground.live_time_s / background.live_time_s
+    assert scaled == pytest.approx(details["result"]["background_counts"], abs=0.3)
+    for item in details["spectra"]:
+        assert f">{' '.join(map(str, item['background_counts']))}<".encode() in data
     (tmp_path / "spectra.n42").write_bytes(data)
     parameters = {"name": "spectra.n42", "operator": "Operator 1"}
     site.desk.http.post("/api/incidents/0-1/attachments", params=parameters, content=data)
