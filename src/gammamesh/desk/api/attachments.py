@@ -15,7 +15,7 @@ from gammamesh.desk.api.errors import describe_body_error
 from gammamesh.desk.api.incidents import require_entry
 from gammamesh.desk.api.regions import RETRY_HEADERS
 from gammamesh.desk.api.support import build_json_response, describe_route
-from gammamesh.desk.documents.attached_spectra import AttachedSpectra
+from gammamesh.desk.documents.attached_spectra import AttachedSpectra, has_spectrum_suffix
 from gammamesh.desk.service import Desk
 from gammamesh.desk.store.attachment_files import compute_sha256
 from gammamesh.desk.types.records import MAX_ATTACHMENT_SIZE, Attachment, ImageType, Record
@@ -183,6 +183,10 @@ async def download_attachment(desk: ViewerDesk, sha256: str) -> Response:
 async def list_attached_spectra(desk: ViewerDesk, sha256: str, request: Request) -> Response:
     """The foreground and background of a spectrum file, for plotting."""
     attachment, content = await require_content(desk, sha256)
+    # The same content may also be attached under a name that is not a spectrum's.
+    attachments = (record.attachment for record in desk.log.by_kind["attachment"])
+    copies = (item for item in attachments if item and item.sha256 == sha256)
+    attachment = next(filter(has_spectrum_suffix, copies), attachment)
     return build_json_response(
         await request.app.state.spectrum_cache.read_spectra(attachment, content)
     )

@@ -1,16 +1,26 @@
-"""The spectra in attached files, reduced for plotting."""
+"""The spectra in attached files, reduced for plotting.
+
+Anybody with a patrol's link can attach a file, and nobody can delete it. So each is parsed and
+classified in a child process, whose failure or timeout is only that file's `error`.
+"""
 
 import asyncio
 import contextlib
+import os
+import resource
+import subprocess
+import sys
 from concurrent.futures import ThreadPoolExecutor
+from tempfile import TemporaryDirectory
 
+import msgspec
 import numpy as np
 from msgspec import Struct
 
 from gammamesh.desk.types.identification import describe_class
 from gammamesh.desk.types.records import Attachment
 from gammamesh.model.errors import InputError
-from gammamesh.spectra.classifier import identify_spectrum
+from gammamesh.runtime.logs import log_event
 from gammamesh.spectra.files import read_spectra
 from gammamesh.spectra.spectrum import MAX_ENERGY_KEV, Role
 
@@ -20,6 +30,9 @@ SPECTRUM_SUFFIXES = (
 )
 PLOT_BIN_COUNT = 300
 MAX_CACHED_COUNT = 200
+PARSE_TIMEOUT_S = 40
+WAIT_TIMEOUT_S = 60.0
+"""For all the files of one request, including the time behind other requests' files."""
 
 
 class SpectrumPlot(Struct):
@@ -42,26 +55,63 @@ class AttachedSpectra(Struct):
     class_text: str | None = None
 
 
+def has_spectrum_suffix(attachment: Attachment) -> bool:
+    return attachment.name.lower().endswith(SPECTRUM_SUFFIXES)
+
+
 class SpectrumCache:
-    """Parses each file once, and one at a time, since a parser can take 30 s."""
+    """Parses each file once, and one at a time. No file is queued beyond its request's end."""
 
     def __init__(self) -> None:
         self._executor = ThreadPoolExecutor(1, "desk-spectra")
         self._results: dict[Attachment, asyncio.Future[AttachedSpectra]] = {}
 
-    async def read_spectra(self, attachment: Attachment, content: bytes) -> AttachedSpectra:
-        if not attachment.name.lower().endswith(SPECTRUM_SUFFIXES):
+    async def read_spectra(
+        self, attachment: Attachment, content: bytes, timeout_s: float = WAIT_TIMEOUT_S
+    ) -> AttachedSpectra:
+        if not has_spectrum_suffix(attachment):
             return AttachedSpectra()
-        if attachment not in self._results:
-            if len(self._results) >= MAX_CACHED_COUNT:
-                del self._results[next(iter(self._results))]
-            future = self._executor.submit(_parse_spectra, content, attachment.name)
-            self._results[attachment] = asyncio.wrap_future(future)
         try:
-            return await asyncio.shield(self._results[attachment])
-        except OSError as error:  # The parser needs a temporary file.
+            async with asyncio.timeout(timeout_s):
+                return await asyncio.shield(await self._start_parsing(attachment, content))
+        except TimeoutError:
+            return AttachedSpectra(error=f"{attachment.name}: not parsed yet; try again later")
+        except OSError as error:  # The parser needs a process and a temporary file.
             self._results.pop(attachment, None)
             return AttachedSpectra(error=f"{attachment.name}: {error.strerror}")
+
+    async def _start_parsing(
+        self, attachment: Attachment, content: bytes
+    ) -> asyncio.Future[AttachedSpectra]:
+        while attachment not in self._results:
+            if running := [item for item in self._results.values() if not item.done()]:
+                await asyncio.wait(running)
+                continue
+            if len(self._results) >= MAX_CACHED_COUNT:
+                del self._results[next(iter(self._results))]
+            future = self._executor.submit(_run_parser, content, attachment.name)
+            self._results[attachment] = asyncio.wrap_future(future)
+        return self._results[attachment]
+
+
+def _run_parser(content: bytes, name: str) -> AttachedSpectra:
+    with TemporaryDirectory() as directory:  # A killed child leaves its temporary files.
+        try:
+            process = subprocess.run(
+                [sys.executable, "-P", "-m", __name__],
+                input=msgspec.msgpack.encode((content, name)),
+                env=os.environ | {"TMPDIR": directory, "OPENBLAS_NUM_THREADS": "1"},
+                capture_output=True,
+                timeout=PARSE_TIMEOUT_S,
+                check=True,
+            )
+        except subprocess.TimeoutExpired:
+            return AttachedSpectra(error=f"{name}: not parsed within {PARSE_TIMEOUT_S} s")
+        except subprocess.CalledProcessError as error:
+            cause = error.stderr.decode(errors="replace")[-500:]
+            log_event("spectrum_failed", name=name, error=cause)
+            return AttachedSpectra(error=f"{name}: the parser failed on its values")
+    return msgspec.msgpack.decode(process.stdout, type=AttachedSpectra)
 
 
 def _parse_spectra(content: bytes, name: str) -> AttachedSpectra:
@@ -71,6 +121,9 @@ def _parse_spectra(content: bytes, name: str) -> AttachedSpectra:
         return AttachedSpectra(error=str(error))
     class_text = None
     if len(spectra) > 1:
+        # Most files have no background, and need not wait for the classifier's imports.
+        from gammamesh.spectra.classifier import identify_spectrum
+
         with contextlib.suppress(InputError):
             class_text = f"Class: {describe_class(identify_spectrum(spectra[0], spectra[1]))}."
     max_energy_kev = min(MAX_ENERGY_KEV, float(spectra[0].edges_kev[-1]))
@@ -87,3 +140,10 @@ def _parse_spectra(content: bytes, name: str) -> AttachedSpectra:
         ],
         class_text=class_text,
     )
+
+
+if __name__ == "__main__":
+    # The instrument reader inherits this limit, which ends it even if this process is killed.
+    resource.setrlimit(resource.RLIMIT_CPU, (PARSE_TIMEOUT_S, PARSE_TIMEOUT_S))
+    request = msgspec.msgpack.decode(sys.stdin.buffer.read(), type=tuple[bytes, str])
+    sys.stdout.buffer.write(msgspec.msgpack.encode(_parse_spectra(*request)))

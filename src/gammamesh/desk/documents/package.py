@@ -10,7 +10,7 @@ from pathlib import PurePosixPath
 
 import msgspec
 
-from gammamesh.desk.documents.attached_spectra import SpectrumCache
+from gammamesh.desk.documents.attached_spectra import WAIT_TIMEOUT_S, SpectrumCache
 from gammamesh.desk.documents.cited_readings import fetch_cited_readings, select_decisions
 from gammamesh.desk.documents.content import PackageContent, PackagedFile
 from gammamesh.desk.documents.incident_report import render_incident_report
@@ -97,6 +97,7 @@ async def _collect_files(
     files: list[PackagedFile] = []
     omissions: list[str] = []
     attachments = (item.attachment for item in incident.records if item.attachment)
+    deadline = time.monotonic() + WAIT_TIMEOUT_S
     for number, attachment in enumerate(attachments, 1):
         timeout_s = 0.0 if omissions else COPY_TIMEOUT_S
         if (content := await desk.attachments.read_content(attachment.sha256, timeout_s)) is None:
@@ -104,7 +105,9 @@ async def _collect_files(
             continue
         name = PurePosixPath(attachment.name)
         path = f"attachments/{number:02}-{name.stem[:MAX_STEM_LENGTH]}"
-        spectra = await spectrum_cache.read_spectra(attachment, content)
+        spectra = await spectrum_cache.read_spectra(
+            attachment, content, deadline - time.monotonic()
+        )
         files.append(PackagedFile(path + name.suffix[:MAX_SUFFIX_LENGTH], attachment, spectra))
     return files, omissions
 
