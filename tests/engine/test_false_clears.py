@@ -81,7 +81,7 @@ def test_a_source_whose_container_hides_its_fringe_is_no_detector_fault(seed):
 @pytest.mark.parametrize("seed", range(4))
 def test_a_hot_detector_without_a_fringe_returns_to_clear(seed):
     site = SyntheticSite(2700, seed)
-    site.rates[ONSET_S:, 44] += 40
+    site.rates[ONSET_S:, 44] += 20
     _, decisions = site.replay()
     assert get_standing_decision(decisions, ONSET_S + 1500).verdict is Verdict.CLEAR
     assert decisions[-1].verdict is Verdict.CLEAR

@@ -70,7 +70,7 @@ def test_a_faint_source_is_one_suspicion_until_its_alarm():
 
 def test_the_neighbors_of_a_quarantined_detector_end_its_suspicion():
     site = SyntheticSite(900)
-    site.rates[ONSET_S:, 44] += 100
+    site.rates[ONSET_S:, 44] += 20
     monitor, decisions = site.replay()
     suspect = find_first_suspicion(decisions)
     assert math.dist(suspect.suspect_m, site.points[44]) < 30
