@@ -7,6 +7,7 @@ from gammamesh.engine.background import smoother
 from gammamesh.engine.background.changes import Change, ChangeKind
 from gammamesh.engine.background.history import Fit, History
 from gammamesh.engine.background.long_term_baseline import LongTermBaseline
+from gammamesh.engine.background.readings import RETENTION_S
 from gammamesh.engine.detection.alarm_test import AlarmTest
 from gammamesh.engine.detection.classifier import (
     PEAK_REACH,
@@ -14,7 +15,8 @@ from gammamesh.engine.detection.classifier import (
     Hypothesis,
 )
 from gammamesh.engine.detection.dry_comparison import is_drying
-from gammamesh.engine.detection.quarantine import Quarantines
+from gammamesh.engine.detection.lagged_peaks import find_peaks, may_be_passage
+from gammamesh.engine.detection.quarantine import CHECKED_S, Quarantines
 from gammamesh.engine.detection.vehicles import compute_shadow_sd
 from gammamesh.engine.geometry import Geometry
 from gammamesh.engine.parameters import PARAMETERS
@@ -81,6 +83,8 @@ class RivalChanges:
         )
         is_fault = rival is Hypothesis.FAULT and candidate.slot in candidate.fault_slots
         is_fault = is_fault and (is_overdue or not self._may_be_remnant(candidate))
+        if is_fault and self._may_be_passage(candidate, fit):
+            return False
         # A passing source also ends at one detector, but it has a source's pattern until then.
         burst_margin = candidate.nats[Hypothesis.SOURCE] - candidate.get_burst_pattern_nats()
         is_bursting = (
@@ -163,6 +167,13 @@ class RivalChanges:
             candidate.onset,
         )
         return True
+
+    def _may_be_passage(self, candidate: Candidate, fit: Fit) -> bool:
+        """Return whether the detectors that stand out have peaked in turn with their neighbors."""
+        age_s = min(fit.end_s - candidate.onset[0], RETENTION_S)
+        counts = self._long_term.read_counts(fit.end_s, CHECKED_S + age_s)
+        peaks = find_peaks(self._geometry, counts, fit.dispersion)
+        return may_be_passage(peaks, candidate.fault_slots, CHECKED_S, len(counts))
 
     def _may_be_remnant(self, candidate: Candidate) -> bool:
         """Return whether `candidate` began as a source that added more to its detector ended.

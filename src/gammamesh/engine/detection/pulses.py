@@ -27,6 +27,7 @@ from gammamesh.engine.detection.contrast import Contrast
 from gammamesh.engine.detection.fit import Measurement, compute_statistic, predict_excess
 from gammamesh.engine.detection.groups import GROUP_NATS, integrate_group
 from gammamesh.engine.detection.hypotheses import IMPOSSIBLE, sum_logs
+from gammamesh.engine.detection.lagged_peaks import find_peaks, mask_passages
 from gammamesh.engine.detection.pulse_search import (
     Pulses,
     PulseSearch,
@@ -94,6 +95,8 @@ class PulseReviewer:
     def review(self, residual: Residual, fit: Fit) -> None:
         """Add the newest SEARCHED_S to each series that they show, and act on its evidence."""
         state, counts = self._state, self._baseline.read_counts(fit.end_s, SEARCHED_S)
+        peaks = find_peaks(self._geometry, counts, fit.dispersion)
+        counts = mask_passages(self._geometry, counts, peaks)  # traffic is no series of pulses
         self._series = [s for s in self._series if s.end_s > fit.end_s - PARAMETERS.history_s]
         known = [t.estimate.point for t in state.tracks if t.state is TrackState.STANDING]
         for pulses in self._list_pulses(residual, counts, fit):

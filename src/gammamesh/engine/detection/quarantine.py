@@ -22,9 +22,11 @@ from gammamesh.engine.counters.diagnosis import (
 from gammamesh.engine.counters.overload import find_overloaded, may_be_overloaded
 from gammamesh.engine.counters.replays import ReplayMemory
 from gammamesh.engine.counters.runs import MIN_RATE_FRACTION
+from gammamesh.engine.detection.lagged_peaks import find_peaks, mask_passages, select_settled_counts
 from gammamesh.engine.geometry import Geometry
 from gammamesh.engine.state.structures import EngineState, Quarantine
 from gammamesh.engine.verdict.unverified import ITEM_REACH
+from gammamesh.model.reading import NO_READING
 from gammamesh.model.status import DetectorFault
 
 CHECKED_S = FINE_PAGE_COUNT * PAGE_S - LOOKBACK_S
@@ -39,6 +41,8 @@ CONTINUATION_S = 120
 NORMAL_SIGMAS = 3.0
 RESIDUAL_STEP_FRACTION = 1 / 3
 """[tuned] A detector that keeps more of its upward step has not recovered."""
+STEADY_QUANTILE = 0.25
+"""[physics] A step raises this quantile of a page's counts, and bursts do not."""
 SOURCE_LEVEL_FRACTION = 0.5
 """[physics] A known source that adds more than this to a level can make a counter misreport."""
 LOW_START_FRACTION = (1 + MIN_RATE_FRACTION) / 2
@@ -86,6 +90,7 @@ class Quarantines:
         self._misreporting: set[int] = set()
         self._smoothed: set[int] = set()
         self._page_sums = np.zeros((2, geometry.slot_count))
+        self._checked_counts: Counts = np.full((PAGE_S, geometry.slot_count), NO_READING, np.int32)
 
     def add(self, slot: int, fault: DetectorFault, first_s: int, step_cps: float = 0.0) -> None:
         """Stop using the readings of `slot` from `first_s` on."""
@@ -177,6 +182,7 @@ class Quarantines:
         first_s = end_s - (CHECKED_S if is_long else PAGE_S)
         _, values, codes, kept = self._history.cleaner.check_pages(first_s, end_s)
         page, page_codes = values[-PAGE_S:], codes[-PAGE_S:]
+        self._checked_counts = kept
         self._page_sums = sum_rows(kept[-PAGE_S:], np.array([0, PAGE_S]))[:, 0]
         is_lifted = excess_cps > SOURCE_LEVEL_FRACTION * state.prior[smoother.REFERENCE]
         dispersion, pair_count = measure_dispersion(page, page_codes | is_lifted)
@@ -281,11 +287,16 @@ class Quarantines:
         if not quarantines:
             return
         predictions = fit.predict_rates()
+        rising = [slot for slot, quarantine in quarantines if quarantine.fault in RISING_FAULTS]
+        own_counts = self._select_own_counts(rising, fit.dispersion)
         for slot, quarantine in quarantines:
             # An overloaded counter can only be trusted once it reads the background alone.
             rows = slice(2, 4) if quarantine.fault is DetectorFault.OVERLOADED else slice(2)
             rate_cps, variance = predictions[rows, slot].tolist()
             total, page_s = self._page_sums[:, slot].tolist()
+            if (counts := own_counts.get(slot)) is not None:
+                total, page_s = float(counts.sum()), len(counts)
+                _update_step(quarantine, counts, rate_cps)
             page = total - page_s * rate_cps, page_s
             recovery = quarantine.normal_excess + page[0], quarantine.normal_s + page_s
             source_cps = predictions.item(0, slot) - predictions.item(2, slot)
@@ -296,9 +307,13 @@ class Quarantines:
             max_excess = (
                 math.inf if is_summed or _can_read_high(quarantine.fault, source_cps) else 0
             )
+            # A longer hold has more tests, so that chance would otherwise keep restarting it.
+            max_square = NORMAL_SIGMAS**2 + 2 * math.log(
+                _compute_repeat_hold_s(quarantine) / HOLD_S
+            )
             is_abnormal = fit.states[-1, smoother.REFERENCE, slot] > 0 and any(
                 min(excess, max_excess) ** 2
-                > NORMAL_SIGMAS**2 * length_s * (fit.dispersion * rate_cps + variance * length_s)
+                > max_square * length_s * (fit.dispersion * rate_cps + variance * length_s)
                 for excess, length_s in (page, recovery)
             )
             if is_abnormal or slot in self._misreporting:
@@ -306,6 +321,30 @@ class Quarantines:
             quarantine.normal_excess, quarantine.normal_s = recovery
             if quarantine.normal_s >= _compute_hold_s(quarantine):
                 quarantine.end_s = fit.end_s
+
+    def _select_own_counts(self, slots: list[int], dispersion: float) -> dict[int, Counts]:
+        """Return the newest page of each of `slots`, without the seconds of passing sources."""
+        if not slots:
+            return {}
+        peaks = find_peaks(self._geometry, self._checked_counts, dispersion)
+        counts = mask_passages(self._geometry, self._checked_counts, peaks)
+        return {slot: select_settled_counts(counts, peaks, slot, PAGE_S) for slot in slots}
+
+
+def _update_step(quarantine: Quarantine, counts: Counts, rate_cps: float) -> None:
+    """Update `quarantine.step_cps` where its `counts` begin or cease to be steadily doubled.
+
+    A source may have stopped beside the detector, and no other test reads these counts.
+    """
+    if len(counts) < PAGE_S / 2 or rate_cps <= 0:
+        return
+    excess_cps, error_cps = float(counts.mean()) - rate_cps, math.sqrt(rate_cps / len(counts))
+    if np.quantile(counts, STEADY_QUANTILE) > 2 * rate_cps:
+        quarantine.step_cps = excess_cps
+    elif quarantine.fault is DetectorFault.BURSTING:
+        quarantine.step_cps = 0.0
+    elif NORMAL_SIGMAS * error_cps < excess_cps < rate_cps / 2 < quarantine.step_cps / 2:
+        quarantine.step_cps = excess_cps
 
 
 def _can_read_high(fault: DetectorFault, source_cps: float) -> bool:
@@ -322,6 +361,10 @@ def _compute_hold_s(quarantine: Quarantine) -> float:
     residual = RESIDUAL_STEP_FRACTION * quarantine.step_cps * quarantine.normal_s
     if quarantine.step_cps > 0 and quarantine.normal_excess > residual:
         return MAX_HOLD_S
+    return _compute_repeat_hold_s(quarantine)
+
+
+def _compute_repeat_hold_s(quarantine: Quarantine) -> float:
     repeat_count = quarantine.count - 1 + (quarantine.fault is DetectorFault.BURSTING)
     max_repeat_count = math.log(MAX_HOLD_S / HOLD_S, HOLD_FACTOR)
     return float(HOLD_S * HOLD_FACTOR ** min(max(repeat_count, 0), max_repeat_count))
