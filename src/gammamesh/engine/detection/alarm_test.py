@@ -17,8 +17,10 @@ from gammamesh.engine.detection.classifier import (
     Classifier,
     Hypothesis,
 )
-from gammamesh.engine.detection.groups import GROUP_NATS
+from gammamesh.engine.detection.groups import GROUP_NATS, find_restart
 from gammamesh.engine.detection.hypotheses import IMPOSSIBLE, sum_logs
+from gammamesh.engine.detection.joint_steps import JOINT_STEP_NATS, STEP_SIGMAS, has_lower_steps
+from gammamesh.engine.detection.lagged_peaks import MAX_GAP_S
 from gammamesh.engine.detection.pairs import compute_pair_nats
 from gammamesh.engine.detection.pulse_search import MAX_ON_S
 from gammamesh.engine.detection.screen import Screen
@@ -31,6 +33,7 @@ from gammamesh.engine.detection.thresholds import (
 from gammamesh.engine.detection.yards import MARGIN_NATS, Yards
 from gammamesh.engine.geometry import Geometry
 from gammamesh.engine.parameters import PARAMETERS
+from gammamesh.engine.tracking.track import TrackState
 
 MIN_MISFIT_AGE_S = 10
 MISFIT_MARGIN, MISFIT_SD = 0.9, 0.2
@@ -145,7 +148,7 @@ class AlarmTest:
 
     def measure_alarm_margins(self, candidate: Candidate, fit: Fit) -> tuple[float, float]:
         """Return the nats by which `candidate` exceeds the alarm and corroboration thresholds."""
-        if self._has_many_doubled(candidate, fit):
+        if self._has_many_doubled(candidate, fit) or self._has_joint_step(candidate, fit):
             return math.inf, math.inf
         if (refit := self._update_mask(candidate, fit)) is not fit:
             self._superseded, fit = candidate, refit
@@ -296,6 +299,56 @@ class AlarmTest:
         is_doubled[list(candidate.fault_slots)] = True
         is_young = candidate.count_seconds(fit) <= DOUBLED_S
         return is_young and self._count_groups(is_doubled) >= MANY_COUNT
+
+    def _has_joint_step(self, candidate: Candidate, fit: Fit) -> bool:
+        """Return whether a detector has doubled for longer than a burst, and others have risen."""
+        return (
+            DOUBLED_S < candidate.count_seconds(fit) <= PARAMETERS.covered_deadline_s
+            and self._may_lead_joint_step(candidate, fit)
+            and has_lower_steps(self._geometry, candidate, fit, STEP_SIGMAS)
+        )
+
+    def may_have_joint_step(self, candidate: Candidate, fit: Fit) -> bool:
+        """Return whether the neighbors of a doubled detector may show a step by the deadline."""
+        share = candidate.count_seconds(fit) / DEADLINE_S
+        return (
+            share < 1
+            and self._may_lead_joint_step(candidate, fit)
+            and (
+                candidate.count_seconds(fit) < MAX_GAP_S
+                or has_lower_steps(self._geometry, candidate, fit, STEP_SIGMAS * math.sqrt(share))
+            )
+        )
+
+    def _may_lead_joint_step(self, candidate: Candidate, fit: Fit) -> bool:
+        """Return whether `candidate.slot` is steadily doubled, and the budget allows that alarm.
+
+        Beside a known source it may be a misfit, and after a shared outage a restart.
+        """
+        slot, index, reach_m = (
+            candidate.slot,
+            candidate.bin_index,
+            PATCH_REACH * self._geometry.spacing_m,
+        )
+        level_cps, step_cps = (
+            fit.states[index, smoother.REFERENCE, slot],
+            candidate.contrast.steps[slot],
+        )
+        is_allowed = self._thresholds.get_corroboration(DEADLINE_S) <= JOINT_STEP_NATS
+        if not (is_allowed and step_cps > DOUBLED_SHARE * level_cps > 0):
+            return False
+        first_s = min(max(fit.end_s - DOUBLED_S, candidate.onset[1]), fit.end_s - 1)
+        counts = self._history.store.read(first_s, fit.end_s, fit.end_s)[1:-1, slot]
+        is_known = any(
+            track.state is not TrackState.ENDED
+            and math.dist(track.estimate.point, candidate.point) < reach_m
+            for track in self._history.state.tracks
+        )
+        return (
+            bool((counts[counts >= 0] >= level_cps + step_cps / 4).all())
+            and not is_known
+            and find_restart(fit, candidate.onset, index, candidate.template) is None
+        )
 
     def _count_groups(self, is_counted: Flags) -> int:
         return len(np.unique(self._geometry.groups[is_counted]))

@@ -56,6 +56,9 @@ DRY_RELIEF_SIGMAS, WET_RELIEF_SIGMAS = 0.4, 0.9
 RETEST_SHARE, MIN_RETEST_AGE_S, WEAK_RETEST_S = 1 / 120, 45, 8
 """[tuned] A peak is tested again after this share of its age for each nat that it lacks."""
 
+JOINT_STEP_RETEST_S = 4
+"""[spec] For the CPU: between the tests of a doubled detector's neighbors."""
+
 MIN_PASSAGE_NATS, PASSAGE_NATS_PER_S = 3.0, 8.0
 """[tuned] The weakest peak whose paths are tested, and about the most that a faint one gains."""
 
@@ -281,6 +284,9 @@ class ChangeDetector:
     def _accept_rival(self, candidate: Candidate, fit: Fit) -> bool:
         if self._alarm_test.may_have_many_doubled(candidate, fit):
             self._schedule(1)
+            return False
+        if self._alarm_test.may_have_joint_step(candidate, fit):
+            self._schedule(JOINT_STEP_RETEST_S)
             return False
         is_growth = self._tracker.absorb_growth(candidate, fit)
         return is_growth or self._rivals.accept_rise(candidate, fit)

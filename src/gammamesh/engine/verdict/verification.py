@@ -23,6 +23,7 @@ from gammamesh.engine.verdict.baseline_tests import BaselineTests
 from gammamesh.engine.verdict.cell_classes import CellClasses
 from gammamesh.engine.verdict.coverage import CONTAINED_SHARE, NO_LIMIT_CPS, CellClass, CellTable
 from gammamesh.engine.verdict.excesses import ExcessTest
+from gammamesh.engine.verdict.high_detectors import list_high_items
 from gammamesh.engine.verdict.unverified import (
     HIDING_VARIANCE_RATIO,
     ITEM_REACH,
@@ -220,6 +221,7 @@ class Verifier:
         self._excesses.update(fit, classes, is_excluded=is_excluded)
         sources = self._list_unaccepted(state.site_memory.calibration_peaks)
         sources += self._list_unaccepted(self._list_long_term_items())
+        sources += self._list_unaccepted(list_high_items(self._geometry, state))
         excesses = self._list_unaccepted(state.site_memory.excess_items)
         first = fit.find_bin(fit.end_s - PARAMETERS.slow_deadline_s)
         if fit.get_peak_wetness(first) <= PARAMETERS.dry_field:

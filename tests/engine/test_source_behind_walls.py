@@ -1,0 +1,138 @@
+"""A source that walls hide from its ring alarms or is located, and shared faults keep the budget."""
+
+import math
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from gammamesh.model.decision import Acceptance, Verdict
+from tests.engine.misreporting import find_nearest
+from tests.engine.synthetic import (
+    CONFIG,
+    START_S,
+    SyntheticSite,
+    find_first_alarm,
+    get_standing_decision,
+    list_incidents,
+)
+
+SLOT, ONSET_S = 44, START_S + 100
+WEEKLY_SHARED_FAULTS = 20_000 * CONFIG.detector_fault_fraction_per_year / 52.18 / 10
+"""In the city. The engine assumes that one fault in ten is shared with an adjacent mast."""
+
+
+def add_walled_source(site, strength_cps, visible_count, transmission=0.02, span_s=(ONSET_S, None)):
+    """Add a source 8 m from SLOT that only its `visible_count` nearest detectors see in full."""
+    point = site.points[SLOT] + (6.4, 4.8)
+    transmissions = np.full(len(site.points), transmission)
+    transmissions[find_nearest(site, point, visible_count)] = 1
+    squares_m2 = ((site.points - point) ** 2).sum(axis=1) + 6.25
+    site.rates[slice(*span_s)] += strength_cps * 625 / squares_m2 * transmissions
+    return point
+
+
+def assert_located_and_never_clear(decisions, point, first_s=ONSET_S + 180):
+    later = [item for item in decisions if item.time_s > first_s]
+    for decision in get_standing_decision(decisions, first_s), *later:
+        assert decision.verdict is not Verdict.CLEAR
+    circles = decisions[-1].unverified
+    assert any(math.dist((item.x_m, item.y_m), point) <= item.radius_m for item in circles)
+
+
+@pytest.mark.parametrize("seed", range(2))
+@pytest.mark.parametrize(
+    ("strength_cps", "visible_count", "transmission"),
+    [(20, 2, 0.0), (20, 2, 0.02), (20, 2, 0.1), (60, 3, 0.02), (20, 4, 0.02)],
+)
+def test_a_source_that_a_few_detectors_see_alarms(strength_cps, visible_count, transmission, seed):
+    site = SyntheticSite(400, seed)
+    point = add_walled_source(site, strength_cps, visible_count, transmission)
+    decisions = site.replay()[1]
+    assert find_first_alarm(decisions).time_s <= ONSET_S + 60
+    (source,) = decisions[-1].sources
+    assert math.dist((source.x_m, source.y_m), point) < 25
+
+
+def test_a_budget_too_small_for_that_alarm_gives_a_located_undecided():
+    site = SyntheticSite(900, seed=1)
+    point = add_walled_source(site, 20, 2, transmission=0.0)
+    decisions = site.replay(config=replace(CONFIG, false_alarms_per_week=1e-4))[1]
+    assert list_incidents(decisions) == []
+    assert_located_and_never_clear(decisions, point)
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_two_adjacent_detectors_with_similar_steps_are_located_and_never_clear(seed):
+    site = SyntheticSite(1500, seed)
+    slots = find_nearest(site, site.points[SLOT], 2)
+    site.rates[ONSET_S:, slots] += 20
+    decisions = site.replay()[1]
+    assert list_incidents(decisions) == []
+    assert_located_and_never_clear(decisions, site.points[slots].mean(axis=0))
+
+
+@pytest.mark.parametrize("was_bursting", [False, True])
+def test_a_source_that_one_detector_sees_is_located_and_never_clear(was_bursting):
+    site, onset_s = SyntheticSite(1200), ONSET_S + 200
+    for time_s in range(START_S + 30, onset_s, 40) if was_bursting else ():
+        site.rates[time_s : time_s + 3, SLOT] += 100
+    point = add_walled_source(site, 20, 1, transmission=0.0, span_s=(onset_s, None))
+    decisions = site.replay()[1]
+    assert list_incidents(decisions) == []
+    assert_located_and_never_clear(decisions, point, onset_s + 180)
+
+
+def test_clear_returns_once_a_doubled_detector_has_recovered():
+    site = SyntheticSite(1100)
+    add_walled_source(site, 20, 1, transmission=0.0, span_s=(ONSET_S, ONSET_S + 600))
+    decisions = site.replay()[1]
+    assert get_standing_decision(decisions, ONSET_S + 600).verdict is Verdict.UNDECIDED
+    assert decisions[-1].verdict is Verdict.CLEAR
+
+
+def test_clear_returns_once_a_doubled_detector_is_accepted():
+    site = SyntheticSite(1000)
+    site.rates[ONSET_S:, SLOT] += 100
+    counts = site.draw_counts()
+    monitor = site.create_monitor(counts)
+    monitor.add_counts(START_S, counts[START_S:])
+    (item,) = monitor.advance(ONSET_S + 600)[-1].unverified
+    monitor.accept_background(
+        Acceptance(key=1, x_m=item.x_m, y_m=item.y_m, radius_m=item.radius_m, time_s=monitor.time_s)
+    )
+    assert monitor.advance(site.end_s - 1)[-1].verdict is Verdict.CLEAR
+
+
+def measure_alarm_share(draw_steps_cps, site_count=24):
+    """Return the share of the sites on which adjacent detectors with those steps alarm."""
+    alarm_count = 0
+    for seed in range(site_count):
+        site = SyntheticSite(220, seed)
+        steps_cps = draw_steps_cps(site.generator)
+        site.rates[ONSET_S:, find_nearest(site, site.points[SLOT], len(steps_cps))] += steps_cps
+        alarm_count += bool(list_incidents(site.replay()[1]))
+    return alarm_count / site_count
+
+
+def draw_cable_steps_cps(generator, log_sd, detector_count):
+    """The common step has the engine's prior for a fault: log-uniform from 2 to 100 cps."""
+    return 2 * 50 ** generator.random() * generator.lognormal(0, log_sd, detector_count)
+
+
+def test_one_detector_that_steps_up_raises_no_alarm():
+    assert measure_alarm_share(lambda generator: 30 * 15 ** generator.random(1)) == 0
+
+
+def test_shared_faults_spend_at_most_a_fifth_of_one_false_alarm_a_week():
+    """Cables with similar and with unequal steps, and unrelated steps, are equally likely."""
+    shares = [
+        measure_alarm_share(lambda g: draw_cable_steps_cps(g, 0.25, g.integers(2, 4))),
+        measure_alarm_share(lambda g: draw_cable_steps_cps(g, 0.6, g.integers(2, 4))),
+        measure_alarm_share(lambda g: 2 * 50 ** g.random(2)),
+    ]
+    assert WEEKLY_SHARED_FAULTS * np.mean(shares) <= 0.2
+
+
+def test_large_similar_steps_on_a_cable_seldom_alarm():
+    assert measure_alarm_share(lambda g: 100 * g.lognormal(0, 0.25, g.integers(2, 4))) <= 0.15
