@@ -1,4 +1,4 @@
-"""A source that walls hide from its ring alarms or is located, and shared faults keep the budget."""
+"""A source behind walls alarms or is located, and shared faults stay within their budget."""
 
 import math
 
