@@ -105,23 +105,11 @@ def require_seen(desk: Desk, incident_id: str, revision_text: str | None) -> tup
     return entry, seen
 
 
-def build_fields(
-    desk: Desk,
-    action: Registration,
-    revision_text: str | None,
-    previous: KnownSourceLimits | None = None,
-) -> dict[str, Any]:
-    """Return the record's further fields. `previous` are the limits that an edit replaces.
-
-    An incident that those already explain needs no confirmation.
-    """
+def build_fields(desk: Desk, action: Registration, revision_text: str | None) -> dict[str, Any]:
+    """Return the record's further fields. `covers` has only what the operator has named."""
     check_limits(desk, action.limits)
     fields: dict[str, Any] = {}
     entries = [require_seen(desk, *item)[0] for item in action.covers.items()]
-    if previous is not None:
-        entries += (
-            item for item in list_open_entries(desk) if item.evidence.match.limits == previous
-        )
     if action.incident is not None:
         entry, fields["seen"] = require_seen(desk, action.incident, revision_text)
         entries.append(entry)
@@ -225,9 +213,8 @@ async def edit_known_source(author: Operator, known_source_id: str, request: Req
         if action.revision not in (None, known.revision):
             message = f"{known.operator} has edited {known.limits.name} since you saw it."
             raise HTTPException(409, message)
-        return build_fields(
-            desk, action, action.incident_revision, known.limits
-        ) | supersede_versions(desk, known_source_id)
+        fields = build_fields(desk, action, action.incident_revision)
+        return fields | supersede_versions(desk, known_source_id)
 
     return await author.submit_record(
         "known_source", known_source_id, action, check_edit, limits=action.limits

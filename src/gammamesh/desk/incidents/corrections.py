@@ -151,7 +151,7 @@ def revoke_overruled_registrations(
 def _list_versions_for(
     known: KnownSource, incident: Incident, history_keys: set[str]
 ) -> list[Record]:
-    """An edit also covers what its known source explained, which may be any visitor."""
+    """Up to release 0.5.0, an edit's `covers` also has each visitor that was explained."""
     ids = {incident.incident, *incident.merged_incidents}
     return [
         record

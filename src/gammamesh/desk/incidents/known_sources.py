@@ -174,10 +174,14 @@ class KnownSourceRegistry:
         start_s, end_s = min(map(get_arrival_s, histories)), get_interval_s(histories)[1]
         opened_at, left_at = map(self._clock.convert_site_time, (start_s, end_s))
         violations: dict[str, dict[str, Change]] = {}
+        predecessors: dict[str, Registration] = {}
         for version in self._registrations:
+            if predecessor := predecessors.pop(version.known_source_id, None):
+                version = version._replace(predecessor=predecessor)
             registration = self._backdate_overruling(version, histories)
             ended_at = _find_end_time(registration, histories)
-            is_in_period = opened_at < ended_at and registration.record.created_at < left_at
+            is_earlier = opened_at < ended_at or _precedes_edit(registration, histories)
+            is_in_period = is_earlier and registration.record.created_at < left_at
             if not (is_in_period or was_seen(registration, histories)):
                 continue
             estimates = list_tested_estimates(registration, histories)
@@ -206,7 +210,13 @@ class KnownSourceRegistry:
                     found = {key: Change(deadline.time_s, timeout_at, text)}
             if has_ended:
                 # An edit changes nothing for an incident that its predecessor no longer explained.
-                has_exceeded = any(item.received_at < ended_at for item in found.values())
+                # The edit's desk may have lacked the evidence, so its date counts as well.
+                ended_s = self._clock.convert_unix_time(ended_at)
+                has_exceeded = any(
+                    item.received_at < ended_at or item.time_s < ended_s for item in found.values()
+                )
+                if is_included and not has_exceeded:
+                    predecessors[version.known_source_id] = version
                 if is_included and not (has_exceeded and self._is_edited(registration)):
                     change = self._build_ending(registration, ended_at)
                     found = {f"{registration.record.id}.period": change} | found
@@ -232,11 +242,12 @@ class KnownSourceRegistry:
     def _is_included(
         self, registration: Registration, histories: Sequence[RegionIncidentHistory]
     ) -> bool:
-        """Return whether each source arrived after the registration, or its author named it."""
+        """Return whether each source arrived after it, was named, or was already explained."""
         record = registration.record
         created_s = math.floor(self._clock.convert_unix_time(record.created_at))
         return record.covers is None or all(
             item.source.incident in record.covers
+            or registration.predecessor is not None
             or (
                 get_arrival_s(item) >= created_s
                 and item.opening.sequence > (record.sequences or {}).get(item.region, 0)
@@ -404,6 +415,15 @@ def _find_end_time(registration: Registration, histories: Sequence[RegionInciden
         if not all(precedes_record(item, record) for item in histories)
     )
     return min([registration.limits.expires_at, *endings])
+
+
+def _precedes_edit(registration: Registration, histories: Sequence[RegionIncidentHistory]) -> bool:
+    """Return whether the desk of the next version held a history's opening, whatever its date."""
+    return any(
+        record.limits and item.opening.sequence <= (record.sequences or {}).get(item.region, 0)
+        for record in registration.endings[:1]
+        for item in histories
+    )
 
 
 def _has_outlasted(registration: Registration, histories: Sequence[RegionIncidentHistory]) -> bool:

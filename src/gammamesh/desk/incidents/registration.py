@@ -21,6 +21,7 @@ class Registration(NamedTuple):
     `endings` are the later versions and the revocation. `limits_id` is the first of the versions
     that differ from this one only in their name and expiry. `first_record` is the first version,
     and `first_s` its site time. `revocation_times_s` has each revoked id, acceptances included.
+    `predecessor` is the version that explained the tested incident until this one replaced it.
     """
 
     known_source_id: str
@@ -32,6 +33,7 @@ class Registration(NamedTuple):
     limits: KnownSourceLimits
     seen: Revision | None
     endings: tuple[Record, ...]
+    predecessor: "Registration | None" = None
 
     @property
     def valid_until(self) -> float:
@@ -77,7 +79,9 @@ def was_seen(registration: Registration, histories: Sequence[RegionIncidentHisto
 
 
 def was_applied(registration: Registration, histories: Sequence[RegionIncidentHistory]) -> bool:
-    """Return whether its author named the incident of `histories`."""
+    """Return whether its author, or a predecessor's, named the incident of `histories`."""
+    if registration.predecessor and was_applied(registration.predecessor, histories):
+        return True
     ids = registration.record.covers or ()
     return was_seen(registration, histories) or any(s.source.incident in ids for s in histories)
 
