@@ -6,6 +6,8 @@
 
 **Cause.** It checked nothing, unlike the other commands that write files.
 
-**Fix.** It refuses if any of the five files exists, unless `--force` is given. Allowing a directory that has a `truth.json` was rejected, because a user may have edited the generated site.
+**Fix.** It replaces a file only if the directory's `truth.json` yields that very file, or with `--force`. A `truth.json` alone proves nothing, because a user may have edited the generated site.
+
+**What failed.** The first fix refused every existing file. That broke programs that generate twice in one directory, one of the project's own scripts among them.
 
 **Test.** `test_an_existing_file_is_replaced_only_with_force`.

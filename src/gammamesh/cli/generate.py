@@ -1,7 +1,10 @@
 """`gammamesh generate`."""
 
+import filecmp
 import os
+from contextlib import suppress
 from pathlib import Path
+from tempfile import TemporaryDirectory
 from typing import Annotated
 
 import msgspec
@@ -42,9 +45,8 @@ def run_command(
     force: ForceOption = False,
 ) -> None:
     """Write site.csv, counts.npy, truth.json and outlines.geojson of a simulated scenario."""
-    for path in (directory / name for name in _FILE_NAMES):
-        if not force and os.path.lexists(path):
-            raise InputError(f"{path}: exists; name another directory, or give --force")
+    if not force and (path := _find_foreign_file(directory)):
+        raise InputError(f"{path}: exists; name another directory, or give --force")
     is_preset = scenario_name in PRESETS
     if is_preset and duration_s is None and calibration_s is not None:
         duration_s = calibration_s + 600
@@ -107,11 +109,30 @@ def _apply_options(scenario: Scenario, **options: int | str | None) -> Scenario:
     return scenario
 
 
-def _write_files(directory: Path, layout: Layout, scenario: Scenario) -> None:
-    directory.mkdir(parents=True, exist_ok=True)
+def _find_foreign_file(directory: Path) -> Path | None:
+    """Return a file that would be replaced, unless all are the unedited output of `truth.json`."""
+    paths = [path for name in _FILE_NAMES if os.path.lexists(path := directory / name)]
+    with suppress(InputError, OSError, ValueError, EOFError), TemporaryDirectory() as temporary:
+        scenario = read_scenario(directory / "truth.json")
+        layout = generate_layout(scenario.layout, scenario.detector_count, scenario.seed)
+        _write_descriptions(Path(temporary), layout, scenario)
+        names = filecmp.cmpfiles(temporary, directory, _FILE_NAMES, shallow=False)[0]
+        first_counts = np.load(directory / "counts.npy", mmap_mode="r")[:1]
+        if np.array_equal(first_counts, World(layout.site, scenario).draw_counts(0, 1)):
+            names += "counts.npy", "truth.json"
+        paths = [path for path in paths if path.name not in names]
+    return next(iter(paths), None)
+
+
+def _write_descriptions(directory: Path, layout: Layout, scenario: Scenario) -> None:
     write_site(directory / "site.csv", layout.site)
     (directory / "outlines.geojson").write_bytes(msgspec.json.encode(layout.build_outlines()))
     (directory / "truth.json").write_bytes(msgspec.json.format(msgspec.json.encode(scenario)))
+
+
+def _write_files(directory: Path, layout: Layout, scenario: Scenario) -> None:
+    directory.mkdir(parents=True, exist_ok=True)
+    _write_descriptions(directory, layout, scenario)
     world = World(layout.site, scenario)
     shape = (scenario.duration_s, scenario.detector_count)
     block_s = _BLOCK_READING_COUNT // scenario.detector_count

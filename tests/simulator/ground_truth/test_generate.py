@@ -61,3 +61,15 @@ def test_an_existing_file_is_replaced_only_with_force(name, tmp_path):
     assert {path.name: path.read_text() for path in tmp_path.iterdir()} == {name: "the user's"}
     run_command("quiet", tmp_path, detectors=9, calibration_s=10, force=True)
     assert np.load(tmp_path / "counts.npy").shape == (610, 9)
+
+
+@pytest.mark.parametrize("preset", PRESETS)
+def test_an_earlier_output_is_replaced_unless_it_was_edited(preset, tmp_path):
+    run_command(preset, tmp_path, layout="harbor", detectors=60, calibration_s=10)
+    run_command("quiet", tmp_path, detectors=9, calibration_s=10)
+    np.save(tmp_path / "counts.npy", np.zeros((610, 9), np.int32))
+    with pytest.raises(InputError, match=r"counts\.npy: exists"):
+        run_command("quiet", tmp_path)
+    (tmp_path / "site.csv").write_text((tmp_path / "site.csv").read_text() + "added,1,1,4\n")
+    with pytest.raises(InputError, match=r"site\.csv: exists"):
+        run_command("quiet", tmp_path)
