@@ -300,7 +300,7 @@ class KnownSourceRegistry:
             members = index.list_members(threat.subject)
             others = index.list_histories(threat.subject) if ids.isdisjoint(members) else []
             if any(_may_succeed(first, source) for source in split_sources(others)) and any(
-                any(list_inside_flags(limits, item.estimates)) for item in others
+                any(list_inside_flags(limits, item.list_all_estimates())) for item in others
             ):
                 text = f"It may be the lost threat {members[0]}, and not {limits.name}"
                 received_at = max(first.opening.received_at, threat.created_at)

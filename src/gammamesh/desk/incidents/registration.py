@@ -91,7 +91,7 @@ def list_tested_estimates(
 ) -> list[Estimate]:
     seen = registration.seen
     if seen is None or not was_seen(registration, histories):
-        return [estimate for item in histories for estimate in item.estimates]
+        return [estimate for item in histories for estimate in item.list_all_estimates()]
     unseen = [estimate for item in histories for estimate in list_unseen_estimates(seen, item)]
     return [seen.estimate, *unseen]
 

@@ -6,7 +6,7 @@ See journal/incident-revisions.md for the thresholds.
 import math
 from collections.abc import Sequence
 
-from msgspec import Struct
+from msgspec import Struct, structs
 
 from gammamesh.model.decision import RISE_TOLERANCE_S, Source
 from gammamesh.model.tolerances import MIN_STRENGTH_FACTOR, compute_distance_m
@@ -17,6 +17,7 @@ MAX_SPEED_M_S = 20.0
 MOTION_TIMEOUT_S = 60
 """Estimates that are farther apart in time are not of one continuous track."""
 
+OMISSION_CELL_M = 2.0
 METRES_PER_LOG_STRENGTH = 40.0
 """Makes a significant change of strength as long as a significant displacement, for thinning."""
 
@@ -57,6 +58,10 @@ class Estimate(Struct, frozen=True, kw_only=True, gc=False):
             saturated=source.saturated,
             risen_s=source.risen_s and source.risen_s - correction_s,
         )
+
+
+class OmittedEstimate(Estimate, frozen=True, kw_only=True, gc=False, array_like=True):
+    """One that a history's track leaves out. It is stored without its field names."""
 
 
 def has_risen(before: Estimate, after: Estimate) -> bool:
@@ -102,8 +107,32 @@ def is_reachable(first: Estimate, second: Estimate) -> bool:
     return duration_s <= MOTION_TIMEOUT_S and compute_distance_m(first, second) <= range_m
 
 
-def remove_least_detour(estimates: Sequence[Estimate]) -> tuple[Estimate, ...]:
-    """Drop the interior estimate that adds least to the path through position and log strength."""
+def add_omitted_estimate(
+    omitted: Sequence[OmittedEstimate], estimate: Estimate
+) -> tuple[OmittedEstimate, ...]:
+    """Return `omitted` with `estimate`, by sequence. Its length is bounded by the area visited.
+
+    An estimate is dropped only for a later one that is as strong, and in the same cell. Any limit
+    or revision that it exceeds is then still exceeded, unless its boundary cuts that cell.
+    """
+
+    def get_cell(item: Estimate) -> tuple[float, float]:
+        return item.x_m // OMISSION_CELL_M, item.y_m // OMISSION_CELL_M
+
+    cell = get_cell(estimate)
+    kept = [item for item in omitted if get_cell(item) != cell]
+    rivals = [item for item in omitted if get_cell(item) == cell]
+    rivals.append(OmittedEstimate(**structs.asdict(estimate)))
+    peak = False, -math.inf
+    for item in sorted(rivals, key=lambda item: -item.sequence):
+        if (item.saturated, item.strength_cps) > peak:
+            peak = item.saturated, item.strength_cps
+            kept.append(item)
+    return tuple(sorted(kept, key=lambda item: item.sequence))
+
+
+def find_least_detour(estimates: Sequence[Estimate]) -> int:
+    """Return the index of the one that adds least to the path through position and log strength."""
     points = [
         (
             item.x_m,
@@ -116,5 +145,4 @@ def remove_least_detour(estimates: Sequence[Estimate]) -> tuple[Estimate, ...]:
         math.dist(before, middle) + math.dist(middle, after) - math.dist(before, after)
         for before, middle, after in zip(points, points[1:], points[2:], strict=False)
     ]
-    index = 1 + detours_m.index(min(detours_m))
-    return (*estimates[:index], *estimates[index + 1 :])
+    return 1 + detours_m.index(min(detours_m))

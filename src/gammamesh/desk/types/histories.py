@@ -4,6 +4,7 @@ A history depends only on its own region's log, so desks that receive the region
 different orders still reach the same histories.
 """
 
+import heapq
 import itertools
 import math
 from collections.abc import Iterable, Iterator, Mapping, Sequence
@@ -13,9 +14,11 @@ from msgspec import Struct, field, structs
 from gammamesh.desk.types.estimates import (
     MOTION_TIMEOUT_S,
     Estimate,
+    OmittedEstimate,
+    add_omitted_estimate,
+    find_least_detour,
     is_reachable,
     is_stronger,
-    remove_least_detour,
 )
 from gammamesh.desk.types.released_logs import infer_acceptance_key
 from gammamesh.desk.types.timestamp_correction import Gap, add_gap, redate_source
@@ -89,6 +92,7 @@ class RegionIncidentHistory(Struct, frozen=True, kw_only=True):
     time, although their dates say otherwise. Release 0.4.0 stored `present_s` instead, a time
     before the opening's date at which it was already listed.
     `is_lost`: a resume has lost its decisions, and no later one has listed or excluded it.
+    `omitted` has what was thinned out of `estimates`, and can still exceed a limit or a revision.
     """
 
     region: int
@@ -110,6 +114,7 @@ class RegionIncidentHistory(Struct, frozen=True, kw_only=True):
     present_s: int | None = None
     concurrent_keys: tuple[str, ...] = ()
     is_lost: bool = False
+    omitted: tuple[OmittedEstimate, ...] = ()
 
     @property
     def key(self) -> str:
@@ -142,6 +147,10 @@ class RegionIncidentHistory(Struct, frozen=True, kw_only=True):
     def newest_sequence(self) -> int:
         """The last decision about the incident, which may be the one that omitted it."""
         return max(self.intervals[-1].end_sequence or 0, self.last_sequence)
+
+    def list_all_estimates(self) -> list[Estimate]:
+        """Return `estimates` with the `omitted` ones, in the order of their decisions."""
+        return list(heapq.merge(self.estimates, self.omitted, key=lambda item: item.sequence))
 
     def list_acceptance_times_s(self) -> list[float]:
         """Return the `end_s` of each interval that an acceptance ended."""
@@ -363,9 +372,11 @@ def _extend_history(
     source = structs.replace(source, merged_into=source.merged_into or previous.source.merged_into)
     if previous.is_active and source == previous.source:
         return structs.replace(previous, last_sequence=decision.sequence, is_lost=False)
-    estimates = (*previous.estimates, estimate)
+    estimates, omitted = (*previous.estimates, estimate), previous.omitted
     if len(estimates) > MAX_ESTIMATE_COUNT:
-        estimates = remove_least_detour(estimates)
+        index = find_least_detour(estimates)
+        omitted = add_omitted_estimate(omitted, estimates[index])
+        estimates = (*estimates[:index], *estimates[index + 1 :])
     history = structs.replace(
         history,
         source=source,
@@ -374,6 +385,7 @@ def _extend_history(
         concurrent_keys=previous.concurrent_keys,
         peak_strength_cps=max(previous.peak_strength_cps, source.strength_cps),
         estimates=estimates,
+        omitted=omitted,
     )
     if not previous.is_active:
         is_accepted = previous.acceptance_key is not None

@@ -100,7 +100,7 @@ def decode_revision(text: str) -> Revision:
 
 def list_unseen_estimates(revision: Revision, history: RegionIncidentHistory) -> list[Estimate]:
     seen_sequence = revision.get_seen_sequence(history)
-    return [item for item in history.estimates if item.sequence > seen_sequence]
+    return [item for item in history.list_all_estimates() if item.sequence > seen_sequence]
 
 
 def list_changes(
