@@ -7,6 +7,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from gammamesh.model.config import Config
+from gammamesh.model.config.planner import PlannerConfig
 from gammamesh.model.errors import InputError
 from gammamesh.model.site import Site
 from gammamesh.planning.deployment.planner import plan_network
@@ -87,3 +88,18 @@ def test_splits_retire_no_detector_and_every_node_keeps_a_link_on_a_sparse_site(
     for topology in network.topologies:
         assert {-1, -2, -3} <= set(chain(*topology.parents))
     check_processes(list_processes(network))
+
+
+@pytest.mark.timeout(120)
+@pytest.mark.parametrize(
+    ("first_column", "is_centered"), [(8, False), (5, False), (11, True), (4, True)]
+)
+def test_a_group_that_reaches_only_a_node_gets_a_route_in_range(first_column, is_centered):
+    site = build_site(np.array([(39.0 * x, 39.0 * y) for x in range(18) for y in range(5)]))
+    network = plan_network(site, Config(planner=PlannerConfig(spread_nodes=is_centered)), b"")
+    site = edit_site(site, site.ids[5 * first_column : 5 * first_column + 15])
+    network, _ = revise_network(network, site)
+    check_processes(list_processes(network))
+    if is_centered:
+        with pytest.raises(InputError, match="would reach no fusion node"):
+            revise_network(network, site, centered_regions=[0])

@@ -11,7 +11,8 @@ import numpy as np
 from scipy.spatial.distance import cdist
 
 from gammamesh.model.config.planner import PlannerConfig
-from gammamesh.planning.topology.geometry import Points
+from gammamesh.model.errors import InputError
+from gammamesh.planning.topology.geometry import Points, label_components
 from gammamesh.planning.topology.nodes import (
     Matrix,
     add_heads,
@@ -82,6 +83,7 @@ def complete_topology(
     add_heads(graph.costs, in_range, roots, config)
     if has_shared_heads(config) and not any(existing.parents):
         balance_heads(graph.neighbors, roots, set(np.flatnonzero(in_range.all(axis=0)).tolist()))
+    _add_group_heads(points, existing.node_positions, roots, config.radio_range_m)
     linked = [
         list(dict.fromkeys(heads + others)) for heads, others in zip(roots, linked, strict=True)
     ]
@@ -89,6 +91,27 @@ def complete_topology(
     return Topology(
         existing.node_positions, _link_detectors(graph, roots, linked, existing.parents)
     )
+
+
+def _add_group_heads(
+    points: Points,
+    node_positions: list[tuple[float, float]],
+    roots: list[list[int]],
+    range_m: float,
+) -> None:
+    """Extend `roots` so that every detector has a route. A node relays for no other group."""
+    labels, distances_m = label_components(points, range_m), cdist(node_positions, points)
+    for label in np.setdiff1d(labels, labels[[head for heads in roots for head in heads]]):
+        group_distances_m = np.where(labels == label, distances_m, np.inf)
+        if group_distances_m.min() > range_m:
+            x_m, y_m = points[labels == label][0]
+            raise InputError(
+                f"the detectors near x {x_m:.0f} m, y {y_m:.0f} m would reach no fusion node of "
+                f"their region within {range_m:g} m; add a detector that links them to the others"
+            )
+        for heads, row in zip(roots, group_distances_m, strict=True):
+            if row.min() <= range_m:
+                heads.append(int(row.argmin()))
 
 
 def build_range_graph(points: Points, range_m: float) -> RangeGraph:
