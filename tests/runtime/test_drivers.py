@@ -60,10 +60,41 @@ def test_rad_pro_total_gives_counts_across_a_wrap_and_none_across_a_fault(clock)
         clock.sleep(delay_s)
         return reply
 
-    port = mock.Mock(read_until=read_until)
+    port = mock.Mock(read_until=read_until, in_waiting=0)
     assert take_counts(drivers.read_rad_pro(port), 12) == [row[2] for row in script]
     port.write.assert_called_with(b"GET tubePulseCount\r\n")
     assert clock.now == pytest.approx(13.01)
+
+
+class DelayedRadPro:
+    """Counts 30 a second. Reply n takes `delays_s[n]`, and none overtakes an earlier one."""
+
+    def __init__(self, clock, delays_s):
+        self._clock, self._delays_s, self._replies = clock, iter(delays_s), []
+
+    @property
+    def in_waiting(self):
+        return sum(due_at <= self._clock.now for due_at, _ in self._replies)
+
+    def reset_input_buffer(self):
+        del self._replies[: self.in_waiting]
+
+    def write(self, request):
+        earliest_at = self._replies[-1][0] + 0.02 if self._replies else 0
+        due_at = max(self._clock.now + next(self._delays_s, 0.01), earliest_at)
+        self._replies.append((due_at, b"OK %d\r\n" % round(30 * self._clock.now)))
+
+    def read_until(self, size):
+        delay_s = self._replies[0][0] - self._clock.now
+        self._clock.sleep(min(delay_s, self.timeout))
+        return self._replies.pop(0)[1] if delay_s <= self.timeout else b""
+
+
+@pytest.mark.parametrize("delays_s", [[1.2], [10.1], [1.2, 1.05], [1.1, 1.1, 1.1], [2.3, 0, 1.2]])
+def test_a_late_rad_pro_reply_is_not_taken_for_a_later_polls(clock, delays_s):
+    counts = take_counts(drivers.read_rad_pro(DelayedRadPro(clock, [0.01] * 3 + delays_s)), 20)
+    assert set(counts) == {NO_READING, 30}
+    assert counts[-1] == 30
 
 
 @pytest.mark.parametrize(

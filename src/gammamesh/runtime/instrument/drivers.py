@@ -81,11 +81,17 @@ def poll_total(
 
 
 def read_rad_pro(port: serial.Serial) -> Iterator[list[int]]:
+    """A reply does not name its request, so it counts only while requests and replies alternate."""
+    was_answered = True
+
     def read_total() -> int | None:
+        nonlocal was_answered
+        is_in_step = was_answered and not port.in_waiting
         port.reset_input_buffer()
         port.write(b"GET tubePulseCount\r\n")
-        match = RAD_PRO_REPLY.fullmatch(port.read_until(size=64))
-        return int(match[1]) if match else None
+        reply = port.read_until(size=64)
+        was_answered, match = reply.endswith(b"\n"), RAD_PRO_REPLY.fullmatch(reply)
+        return int(match[1]) if match and is_in_step else None
 
     def subtract(total: int, previous: int) -> int:
         """A reset, or a register that is set, looks like a step beyond MAX_COUNT."""
