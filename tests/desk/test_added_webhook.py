@@ -65,3 +65,10 @@ def test_a_new_receiver_is_told_only_after_the_peers_records_are_read(clock):
     desk.copy_records(peer)
     desk.replication = ReplicationStatus()
     assert deliver_all({}, desk) == ["disposition"]
+
+
+def test_nothing_is_pending_once_the_webhook_is_removed(virtual_desk):
+    virtual_desk.report()
+    virtual_desk.update()
+    assert virtual_desk.outbox.pending_keys
+    assert not virtual_desk.build_restarted(EARLIER_CONFIGS[0]).outbox.pending_keys

@@ -12,6 +12,7 @@ import httpx
 import pytest
 from msgspec import structs
 
+from gammamesh.cli.desk_access import read_contact
 from gammamesh.model.errors import InputError
 from gammamesh.planning.deployment.exercise import is_exercise_plan, require_exercise
 from gammamesh.planning.deployment.plan_files import (
@@ -130,6 +131,7 @@ def test_console_of_a_finished_run_is_an_exercise(tmp_path):
     write_json(release / "cluster/cluster.json", ClusterFile("", "", "", "", clock, [record]))
     with run_desk(release, release / "cluster/desk-0/desk.json", "console", "cluster") as (_, api):
         assert api.get("/api/site").json()["is_exercise"]
+        assert read_contact(release / "cluster", "viewer_token")[0] == str(api.base_url).rstrip("/")
 
 
 def test_stopping_desk_answers_a_waiting_request_with_503(tmp_path):

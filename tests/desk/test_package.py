@@ -14,7 +14,13 @@ from gammamesh.desk.documents.cited_readings import select_decisions
 from gammamesh.model.checksum import SHORT_MODULUS, compute_evidence_checksum
 from gammamesh.model.decision import BatchReference
 from gammamesh.simulator.processes import GAMMAMESH_COMMAND
-from tests.desk.scripted_desk import CREDENTIALS, build_decision, build_plan, build_source
+from tests.desk.scripted_desk import (
+    CREDENTIALS,
+    build_decision,
+    build_plan,
+    build_source,
+    wait_until,
+)
 from tests.desk.test_attachments import CONTENT, SHA256, SPECTRUM, attach_file
 
 MARKUP = '</Remark><script>alert("&")</script>'
@@ -225,3 +231,16 @@ def test_the_command_keeps_an_incomplete_package_and_says_what_it_lacks(desk, tm
     for cause in "region 0 or a neighbor did not answer", "no intact copy of photo.bin":
         assert cause in result.stderr
     assert "records.json" in zipfile.ZipFile(tmp_path / "a.zip").namelist()
+
+
+@pytest.mark.parametrize("is_drill", [False, True])
+def test_a_package_is_an_exercise_if_its_incident_was_one(create_desk, is_drill):
+    desk = create_desk(is_drill=is_drill).start()
+    desk.publish(build_alarm(1, 3700))
+    wait_until(
+        lambda: desk.desk.log.by_kind["drill"] if is_drill else desk.desk.outbox.notifications
+    )
+    desk.options["is_drill"] = not is_drill
+    desk.restart()
+    serve_readings(desk)
+    assert (b"EXERCISE" in fetch_package(desk).read("report.html")) == is_drill

@@ -56,3 +56,12 @@ def test_no_positive_quantity_takes_an_extreme_value(tmp_path, value):
         path.write_text(f"[{table}]\n{key} = {value}")
         with pytest.raises(InputError, match=f"line 2: {table}.{key}: Expected"):
             read_config(path)
+
+
+def test_text_in_another_encoding_is_refused_but_a_comment_is_not(tmp_path):
+    path = tmp_path / "config.toml"
+    path.write_text('[desk]\n# Café\nsite_name = "Quay"\n', "cp1252")
+    assert read_config(path).desk.site_name == "Quay"
+    path.write_text('[desk]\nsite_name = "Café"\n', "cp1252")
+    with pytest.raises(InputError, match=r"line 2: desk\.site_name: is not UTF-8"):
+        read_config(path)

@@ -101,6 +101,7 @@ def test_no_failure_domain_holds_a_majority(tmp_path, domains, replica_count):
     [
         ("aaa", "", "region 0 needs 3 nodes with at most 1 in one failure domain"),
         ("aAb", "", "region 0 needs 3 nodes"),
+        (("a b", "a  b", "a\u00a0b"), "", "region 0 needs 3 nodes"),
         ("abc", "p,node,p.test,1,d,1\nq,node,q.test,1,d,1\n", "line 8: p and q of region 1 share"),
         ("abc", "p,node,192.0.2.1,1,d\n", "line 7: .*one machine is one failure domain"),
         ("abc", "p,node,p.test,1,\n", "line 7: node p has no failure_domain"),

@@ -1,7 +1,7 @@
 """`gammamesh console`."""
 
 import time
-from contextlib import closing
+from contextlib import closing, suppress
 from functools import partial
 from pathlib import Path
 from typing import Annotated
@@ -20,6 +20,7 @@ from gammamesh.desk.site_map import read_outlines
 from gammamesh.model.errors import InputError
 from gammamesh.planning.deployment.plan_files import read_desk_plan
 from gammamesh.runtime.clock import SiteClock
+from gammamesh.runtime.files import write_json
 from gammamesh.runtime.preparation import find_resume_time
 from gammamesh.runtime.udp import UdpRunner
 from gammamesh.simulator.cluster import DEFAULT_PORT, lock_directory
@@ -52,6 +53,8 @@ def run_command(
             outlines=read_outlines(outline_path, geography) if outline_path else [],
         )
         listener = open_listener("127.0.0.1", port)
+        with suppress(OSError):  # Other commands find the console through this file.
+            write_json(directory / "cluster.json", structs.replace(cluster, desk_url=listener.url))
         end_s = find_resume_time(
             [directory / name for name in desk_plan.node_names[0]], cluster.clock
         )

@@ -9,6 +9,7 @@ from urllib.parse import urlsplit
 
 import httpx
 
+from gammamesh.desk.outbound import GATEWAY_STATUS_CODES
 from gammamesh.importers.hosts_file import is_loopback
 from gammamesh.model.errors import InputError
 from gammamesh.model.version import PROTOCOL_VERSION, describe_version_mismatch
@@ -16,7 +17,7 @@ from gammamesh.model.version import PROTOCOL_VERSION, describe_version_mismatch
 TIMEOUT_S = 30.0
 STREAM_TIMEOUT_S = 10.0
 RECONNECT_INTERVAL_S = 0.5
-STOPPING_STATUS = httpx.codes.SERVICE_UNAVAILABLE
+RESTART_STATUS_CODES = (httpx.codes.SERVICE_UNAVAILABLE, *GATEWAY_STATUS_CODES)
 VERSION_HEADER = "x-protocol-version"
 API_CONTENT_TYPES = ("application/json", "text/event-stream")
 
@@ -152,7 +153,7 @@ class DeskClient:
                 status_code = error.status_code if isinstance(error, DeskError) else None
                 # A desk that restarts with an empty disk refuses a login until it has copied it.
                 is_refusal = status_code == httpx.codes.UNAUTHORIZED and bool(headers)
-                if status_code not in (None, STOPPING_STATUS) and not is_refusal:
+                if status_code not in (None, *RESTART_STATUS_CODES) and not is_refusal:
                     raise
                 if is_refusal not in reported_refusals:
                     handle_disconnection(str(error) or type(error).__name__)

@@ -7,7 +7,7 @@ import time
 from datetime import UTC
 from email.utils import parsedate_to_datetime
 from pathlib import Path
-from typing import Any, Self
+from typing import Any, NoReturn, Self
 
 import httpx
 
@@ -137,10 +137,18 @@ def load_tls_context(
         path = authority_path or "SSL_CERT_FILE"
         raise InputError(f"{path}: no usable certificate: {error}") from None
     if certificate_path is not None:
-        try:
-            context.load_cert_chain(certificate_path, key_path, "")
-        except OSError as error:
-            raise InputError(
-                f"{certificate_path}: no usable certificate and key: {error}"
-            ) from None
+        load_certificate(context, certificate_path, key_path)
     return context
+
+
+def load_certificate(
+    context: ssl.SSLContext, certificate_path: Path, key_path: Path | None
+) -> None:
+    def refuse_passphrase() -> NoReturn:
+        path = key_path or certificate_path
+        raise InputError(f"{path}: the key has a passphrase; remove it with `openssl pkey`")
+
+    try:
+        context.load_cert_chain(certificate_path, key_path, refuse_passphrase)
+    except OSError as error:
+        raise InputError(f"{certificate_path}: no usable certificate and key: {error}") from None

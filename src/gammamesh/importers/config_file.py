@@ -54,6 +54,10 @@ def _check_characters(tables: dict[str, Any]) -> None:
     desk = tables.get("desk")
     for key in DeskConfig.__struct_fields__ if isinstance(desk, dict) else ():
         value = tables["desk"].get(key)
+        if isinstance(value, str) and "\N{REPLACEMENT CHARACTER}" in value:
+            raise msgspec.ValidationError(
+                f"is not UTF-8; save the file as UTF-8 - at `$.desk.{key}`"
+            )
         if isinstance(value, str) and (match := CONTROL_CHARACTER.search(value)):
             raise msgspec.ValidationError(
                 f"has the control character U+{ord(match[0]):04X}. "

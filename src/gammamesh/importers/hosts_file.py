@@ -110,7 +110,7 @@ def _parse_host(table: Table, line: int, cells: dict[str, str]) -> Host:
             role=role,
             host=host,
             udp_port=int(port),
-            failure_domain=unescape_formula(cells["failure_domain"]).casefold(),
+            failure_domain=" ".join(unescape_formula(cells["failure_domain"]).casefold().split()),
             region=int(region) if region else None,
             detector_id=(clean_id(cells["detector_id"]) or name) if role == "detector" else "",
             location=f"{table.path}, line {line}",

@@ -50,7 +50,8 @@ async def collect_content(
     timeout_s: float,
 ) -> PackageContent:
     """The readings of the first alarm and of the current estimate come first, then the newest."""
-    created_at, is_exercise = time.time(), desk.announcer.is_exercise(incident.incident)
+    created_at = time.time()
+    is_exercise = desk.announcer.was_exercise(desk.incidents.entries[incident.incident])
     identification = desk.identifier.find_identification(incident)
     keys = [(item.region, item.sequence) for item in history if item.source and not item.is_lost]
     ranges = [(region, sequence, sequence) for region, sequence in keys]

@@ -19,6 +19,7 @@ from starlette.types import ASGIApp, Message, Receive, Scope, Send
 from uvicorn.protocols.http.h11_impl import H11Protocol
 
 from gammamesh.desk.http.backpressure import BackpressureLimiter
+from gammamesh.desk.outbound import load_certificate
 from gammamesh.importers.hosts_file import is_loopback
 from gammamesh.model.errors import InputError, UnavailableError
 from gammamesh.runtime.logs import log_event
@@ -46,12 +47,7 @@ def open_listener(
 ) -> Listener:
     """Bind `host`:`port`. Any address but loopback needs a certificate."""
     if certificate_path is not None:
-        try:
-            ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER).load_cert_chain(certificate_path, key_path, "")
-        except OSError as error:
-            raise InputError(
-                f"{certificate_path}: no usable certificate and key: {error}"
-            ) from None
+        load_certificate(ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER), certificate_path, key_path)
     elif key_path is not None or not is_loopback(host):
         raise InputError(f"--host {host}: needs --tls-certificate, unless plain HTTP on loopback")
     family = socket.AF_INET6 if ":" in host else socket.AF_INET

@@ -106,7 +106,8 @@ class Outbox:
         """The incidents whose current state the receiver has to get once more."""
         self.escalation_s = config.escalation_s / clock.speed
         self.notifications: dict[str, Notification] = {}
-        self.pending_keys = deque(store.initial.pending_notification_keys)
+        # Without a webhook nothing is pending. The stored keys wait for the next one.
+        self.pending_keys = deque(store.initial.pending_notification_keys if url else ())
         self.attention_times = dict(store.initial.attention_times)
         self.changed = ChangeSignal()
         for notification in store.initial.notifications:
