@@ -43,8 +43,9 @@ def test_incident_gets_its_class_within_the_budget_and_still_sounds(site, kind, 
     assert (found["class"], found["nuclides"][0]["name"]) == (expected, kind[0])
     assert 0 < found["dose_rate"]["usv_h"] < 2
     assert incident["needs_attention"] and incident["records"] == []
-    marker = build_marker(site.desk.desk.incidents.open_incidents["0-1"], "test", False, True)
-    assert f"Class: {found['text']}." in marker.remarks
+    shown = site.desk.desk.incidents.open_incidents["0-1"]
+    marker = build_marker(shown, "test", False, True, site.clock)
+    assert f"Class: {found['text']}. The class is as of 20" in marker.remarks
     details = site.desk.get_json("/api/incidents/0-1/identification")
     assert 1 <= len(details["spectra"]) <= 4
     assert sum(details["result"]["counts"]) == sum(sum(i["counts"]) for i in details["spectra"])

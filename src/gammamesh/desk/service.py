@@ -352,7 +352,9 @@ class Desk:
     def _build_marker(self, incident: Incident) -> Marker:
         is_exercise = self.announcer.is_exercise(incident.incident)
         is_current = self.is_watched(incident.region)
-        return build_marker(incident, self.options.deployment_id, is_exercise, is_current)
+        return build_marker(
+            incident, self.options.deployment_id, is_exercise, is_current, self.clock
+        )
 
     async def record_statuses(self) -> float:
         """Extend the watch log up to now, and return that Unix time."""

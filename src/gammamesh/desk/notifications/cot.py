@@ -12,6 +12,7 @@ from gammamesh.desk.types.xml_text import (
     format_decimal,
     serialize_document,
 )
+from gammamesh.runtime.clock import SiteClock
 
 RADIUS_SIGMAS = math.sqrt(-2 * math.log(0.05))
 """The radius that holds 95% of a circular normal distribution. `ce` is one sigma."""
@@ -38,7 +39,7 @@ class Marker(NamedTuple):
 
 
 def build_marker(
-    incident: Incident, deployment_id: str, is_exercise: bool, is_current: bool
+    incident: Incident, deployment_id: str, is_exercise: bool, is_current: bool, clock: SiteClock
 ) -> Marker:
     """Every desk gives an incident the same `uid`. `is_current`: its region is being watched."""
     assert incident.latitude is not None and incident.longitude is not None, "the site has a CRS"
@@ -53,8 +54,9 @@ def build_marker(
         f"Within {format_radius(incident.radius_m)} (95%)",
         incident.strength_text,
     ]
-    if incident.identification is not None:
-        remarks.append(f"Class: {incident.identification.text}")
+    if (found := incident.identification) is not None:
+        time_text = format_date_time(clock.convert_site_time(found.last_s))
+        remarks += f"Class: {found.text}", f"The class is as of {time_text}"
     if incident.state != "active" or not is_current:
         remarks.append("This is the last known position")
     return Marker(
