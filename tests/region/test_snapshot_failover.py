@@ -1,6 +1,7 @@
 """A replica that has just installed a snapshot holds none of the readings before it."""
 
 from gammamesh.evaluation.simulation.measurements import list_alarms, start_cluster
+from gammamesh.model.decision import Reason, Verdict
 from gammamesh.simulator.ground_truth.scenario import SourceTruth
 
 
@@ -24,3 +25,32 @@ def test_a_leader_restored_from_a_snapshot_finds_a_source_that_appeared_meanwhil
     assert cluster.run_until(lambda: cluster.find_leader(0) is restored, 15)
     assert not list_alarms(cluster)
     assert cluster.run_until(lambda: list_alarms(cluster), onset_s + 90 - cluster.time_s)
+
+
+def test_a_leader_restored_from_a_snapshot_scores_late_readings_after_its_repair(monkeypatch):
+    cluster = start_cluster(seed=5, detector_count=36)
+    leader = cluster.find_leader(0)
+    restored, other = (node for node in cluster.nodes[0] if node is not leader)
+    restored.kill()
+    plans = cluster.detectors.plans
+    address, detector = next(iter(plans)), cluster.layouts[0].detectors[0]
+    cuts = cluster.cut_links([address], cluster.list_addresses())
+    onset_s = int(cluster.time_s) + 30
+    position = {"x_m": detector.x_m + 6, "y_m": detector.y_m + 6}
+    cluster.world.add_source(SourceTruth(**position, start_s=onset_s, end_s=onset_s + 90))
+    cluster.run_for(330)
+    assert not list_alarms(cluster)
+    monkeypatch.setattr("gammamesh.region.log.repair.ArchiveRepair._build_request", lambda *_: None)
+    restored.replace_disk(None)
+    restored.start()
+    assert cluster.run_until(lambda: restored.replica.is_caught_up, 60)
+    cluster.cut_links([leader.address], [other.address])  # Only `restored` can win the election.
+    cluster.run_for(4)
+    leader.kill()
+    assert cluster.run_until(lambda: cluster.find_leader(0) is restored, 15)
+    cluster.environment.cut_links -= cuts
+    cluster.run_for(180)
+    assert cluster.desks[0].read_status(0).verdict is Verdict.UNDECIDED
+    monkeypatch.undo()
+    assert cluster.run_until(lambda: list_alarms(cluster), 400, 1)
+    assert list_alarms(cluster)[0][1].reason is Reason.PAST_SOURCE

@@ -28,7 +28,7 @@ _EXPORTS = {
     "incidents.evidence": ("ESTIMATE_WINDOW_S",),
     "incidents.publisher": ("mark_outage", "restate_decision"),
     "logged_paths": ("LoggedPath",),
-    "monitor": ("RegionMonitor", "calibrate_region", "transfer_state"),
+    "monitor": ("LATE_CONTEXT_S", "RegionMonitor", "calibrate_region", "transfer_state"),
     "offline": ("CHUNK_S", "find_sources", "read_levels", "trace_background"),
     "pacing": ("BACKLOG_READER", "PAUSE_HANDLER", "LogGate", "offer_pause"),
     "verdict.cell_classes": ("SILENCE_S",),
@@ -59,7 +59,12 @@ if TYPE_CHECKING:
     from gammamesh.engine.incidents.evidence import ESTIMATE_WINDOW_S
     from gammamesh.engine.incidents.publisher import mark_outage, restate_decision
     from gammamesh.engine.logged_paths import LoggedPath
-    from gammamesh.engine.monitor import RegionMonitor, calibrate_region, transfer_state
+    from gammamesh.engine.monitor import (
+        LATE_CONTEXT_S,
+        RegionMonitor,
+        calibrate_region,
+        transfer_state,
+    )
     from gammamesh.engine.offline import CHUNK_S, find_sources, read_levels, trace_background
     from gammamesh.engine.pacing import BACKLOG_READER, PAUSE_HANDLER, LogGate, offer_pause
     from gammamesh.engine.verdict.cell_classes import SILENCE_S

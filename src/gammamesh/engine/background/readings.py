@@ -212,11 +212,15 @@ class ReadingStore:
         written_s = max(self._written_s.get(number, 0) for number in numbers)
         return now_s < written_s + FILL_PAUSE_S or not self.late_pages.isdisjoint(numbers)
 
-    def take_dropped_spans(self, margin_page_count: int, now_s: int) -> list[Interval]:
+    def take_dropped_spans(
+        self, margin_page_count: int, now_s: int, first_s: int
+    ) -> list[Interval]:
         """Return the seconds within `margin_page_count` of a late page that may have been dropped.
 
-        The caller passes their readings to `restore_readings`.
+        The caller passes their readings to `restore_readings`. It lacks those before `first_s`, so
+        such pages stay dropped or partial.
         """
+        self._partial_pages.update(number for number in self.pages if number * PAGE_S < first_s)
         groups = {
             (number + offset) // RESTORED_PAGE_COUNT
             for number in self.late_pages
@@ -226,7 +230,7 @@ class ReadingStore:
             number
             for group in groups
             for number in range(group * RESTORED_PAGE_COUNT, (group + 1) * RESTORED_PAGE_COUNT)
-            if 0 <= number * PAGE_S < now_s - LATE_S
+            if first_s <= number * PAGE_S < now_s - LATE_S
             and (
                 number in self._partial_pages
                 or not (number in self.pages or number in self._written_s)

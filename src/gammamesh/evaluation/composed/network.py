@@ -55,6 +55,9 @@ class RegionLog:
         self.decisions.append(replace(decision, log_index=len(self.entries)))
         return self.decisions[-1]
 
+    def find_complete_s(self, span_s: tuple[int, int] | None = None) -> int:
+        return 0
+
     def read_packed_readings(
         self, first_s: int, last_s: int, last_index: int | None = None
     ) -> PackedReadings:

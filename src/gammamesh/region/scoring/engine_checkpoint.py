@@ -2,6 +2,7 @@
 
 import msgspec
 
+from gammamesh.model.intervals import Interval
 from gammamesh.region.log.store import Checkpoint
 
 FORMAT_PREFIX = b"\xc1\x02"
@@ -16,6 +17,7 @@ class EngineCheckpoint(msgspec.Struct, array_like=True, frozen=True, kw_only=Tru
     means that `state` is compact. `decisions` are encoded, and start at `sequence`.
     `acceptances` maps every key in the committed log to whether it is revoked. `previous` has the
     compact state before this one, in case the engine cannot load this one. Snapshots omit it.
+    `state` has yet to test the late readings of `held_spans_s`, which await the archive's repair.
     """
 
     state: bytes
@@ -26,6 +28,7 @@ class EngineCheckpoint(msgspec.Struct, array_like=True, frozen=True, kw_only=Tru
     decisions: tuple[bytes, ...]
     acceptances: dict[int, bool] = {}
     previous: "EngineCheckpoint | None" = None
+    held_spans_s: tuple[Interval, ...] = ()
 
 
 def encode_engine_checkpoint(checkpoint: EngineCheckpoint) -> bytes:

@@ -6,6 +6,7 @@ from typing import NamedTuple
 
 from gammamesh.engine import offer_pause
 from gammamesh.model.intervals import Interval
+from gammamesh.model.reading import MAX_FUTURE_S
 from gammamesh.protocol.codec.packed import TIME_MASK, PackedReadings, join_readings
 from gammamesh.region.log.received_ranges import ReceivedRangeIndex
 from gammamesh.region.log.store import RegionStore, Segment, decode_segment
@@ -43,6 +44,10 @@ class LogPrefix:
         self.last_index = 0
         self.recent_segments: Sequence[RecentSegment] = ()
         self._store = store
+        self._archived_index = 0
+        """The last start of `recent_segments` that the archive was seen to reach."""
+        self._gap_end = 0, 0
+        """The last log index of the newest gap, and the first second that it cannot hold."""
 
     def read_segment(self, after_index: int) -> LogSegment:
         """Return the segment that holds the entry after `after_index`, or the open one."""
@@ -55,6 +60,26 @@ class LogPrefix:
         last_index = min(last_index, self.last_index)
         readings, time_s = _decode_entries(segment, last_index)
         return LogSegment(readings, last_index, time_s, last_index == self.last_index)
+
+    def find_complete_s(self, span_s: Interval | None = None) -> int:
+        """Return the second from which no reading is in a gap of the archive, or 0 without a gap.
+
+        Only a read finds a damaged segment, so those of `span_s` are read first.
+        """
+        if span_s is not None:
+            self._store.read_segments(*span_s)
+        first_recent = self.recent_segments[0]
+        if first_recent.after_index not in (0, self._archived_index):
+            if not self._store.find_segment((first_recent.after_index,) * 2):
+                return _get_following_s(first_recent)  # The store may not have the snapshot yet.
+            self._archived_index = first_recent.after_index
+        if not (gaps := self._store.get_gaps().log_indexes):
+            return 0
+        if (last_index := gaps[-1][1]) != self._gap_end[0]:
+            archived = self._store.find_segment((last_index + 1,) * 2)
+            following = _unpack_segment(archived) if archived else first_recent
+            self._gap_end = last_index, _get_following_s(following)
+        return self._gap_end[1]
 
     def read_packed_readings(
         self, first_s: int, last_s: int, last_index: int | None = None
@@ -77,6 +102,11 @@ class LogPrefix:
 def _unpack_segment(segment: Segment) -> RecentSegment:
     ledger_state, entries = decode_segment(segment.data) if segment.data else (None, [])
     return RecentSegment(segment.first_index - 1, ledger_state, entries)
+
+
+def _get_following_s(segment: RecentSegment) -> int:
+    """Return a second that follows every reading of the entries before `segment`."""
+    return ReceivedRangeIndex.from_state(segment.ledger_state).time_s + MAX_FUTURE_S + 1
 
 
 def _decode_entries(segment: RecentSegment, last_index: int) -> _Decoded:

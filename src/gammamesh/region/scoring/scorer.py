@@ -12,6 +12,8 @@ If the checkpoint's state keeps failing to load, the rebuild starts from the one
 rebuild keeps failing, it is tried without the entry or the second at which each fault began, and
 then without all readings since the checkpoint, as after an outage. A leader logs the unscored
 seconds as an `evidence_gap`.
+
+Late readings whose context is in a gap of the archive wait for its repair, and withhold `clear`.
 """
 
 from collections import deque
@@ -23,6 +25,9 @@ import numpy as np
 from msgspec.structs import replace
 
 from gammamesh.engine import (
+    LATE_CONTEXT_S,
+    LATE_S,
+    PAGE_S,
     LogGate,
     RegionMonitor,
     mark_outage,
@@ -55,6 +60,7 @@ from gammamesh.region.halo.neighbor_reports import (
     drop_replaced_reports,
 )
 from gammamesh.region.scoring.engine_checkpoint import EngineCheckpoint
+from gammamesh.region.scoring.held_readings import HeldReadings
 
 FOLLOWER_PERIOD_S = 10
 # A follower stays behind by one halo block, so that the halo does not reach it as late data.
@@ -91,6 +97,9 @@ class CommittedLog(Protocol):
         self, first_s: int, last_s: int, last_index: int | None = None
     ) -> PackedReadings: ...
 
+    def find_complete_s(self, span_s: Interval | None = None) -> int:
+        """Return the second from which no reading is in a gap, or 0. It checks `span_s` anew."""
+
     def read_segment(self, after_index: int) -> LogSegment:
         """Raise `LookupError` if the archive lacks the entry after `after_index`."""
 
@@ -119,6 +128,8 @@ class Scorer:
         self._handle_fault = handle_fault
         self._monitor: RegionMonitor | None = None
         self._known_slots = np.arange(len(layout.detectors))
+        self._own_slots = np.array(layout.list_owned_slots(layout.region), np.int64)
+        self._held = HeldReadings(self._own_slots)
         self._halo_blocks: deque[PackedReadings] = deque(maxlen=MAX_BUFFERED_HALO_BLOCK_COUNT)
         self._blocks: list[PackedReadings] = []
         self._neighbor_contexts: dict[int, NeighborContext] = {}
@@ -186,6 +197,7 @@ class Scorer:
                     sequence=adopted[0].sequence if adopted else 0,
                     decisions=tuple(map(encode_decision, self._decisions)),
                     previous=_compact_checkpoint(previous),
+                    held_spans_s=tuple(self._held.spans_s),
                 )
                 self.reports = drop_replaced_reports(self.reports, monitor.time_s)
                 del self._late_spans[: self._marked_span_count]
@@ -207,6 +219,7 @@ class Scorer:
                     time_s=time_s,
                     sequence=first,
                     decisions=tuple(map(encode_decision, decisions)),
+                    held_spans_s=tuple(self._held.spans_s),
                 )
         checkpoint = self._checkpoint
         required = tuple(  # All decisions since the checkpoint could outgrow the link.
@@ -269,6 +282,7 @@ class Scorer:
             self._rebuild_as_follower()
             return
         self._blocks.append(readings)
+        self._held.take_expired_spans(time_s)
         if time_s - FOLLOWER_LAG_S >= self._engine_time_s + FOLLOWER_PERIOD_S:
             with self._catch_fault("follow"):
                 self._catch_up(monitor, time_s - FOLLOWER_LAG_S)
@@ -312,6 +326,8 @@ class Scorer:
         """Score the last of the `unapplied` reading entries, which is new."""
         self._set_log_time(time_s)
         sequence = self._get_sequence()
+        if self._get_current_monitor() and (spans_s := self._held.take_expired_spans(time_s)):
+            self.declare_gap(spans_s[0][0], spans_s[-1][1])
         if monitor := self._get_current_monitor():
             self._blocks.append(unapplied[-1])
             with self._catch_fault("advance"):
@@ -555,6 +571,7 @@ class Scorer:
             monitor = RegionMonitor(self._layout, self._config, state)
         self._monitor, self._replayed_index, self._engine_time_s = monitor, checkpoint.log_index, -1
         self._blocks, self._adopted_count, self._marked_span_count = [], 0, 0
+        self._held = HeldReadings(self._own_slots, checkpoint.held_spans_s)
         if self._decisions and self._decisions[0].sequence <= checkpoint.sequence:
             self._adopt_next(monitor)
         for report in self.reports:
@@ -628,17 +645,30 @@ class Scorer:
         readings = join_readings([*self._blocks, *self._halo_blocks])
         self._blocks.clear()
         self._halo_blocks.clear()
-        readings = self._drop_excluded(readings)
+        complete_s = self._find_complete_s(readings, monitor.time_s)
+        readings = self._held.hold_readings(readings, complete_s, monitor.time_s)
+        repaired_spans_s, released = self._held.take_testable(complete_s)
+        readings = self._drop_excluded(join_readings([readings, released]))
         slots, times_s, counts = self._split_readings(readings)
         monitor.add_readings(slots, times_s, counts)
-        if len(slots) < readings.shape[1]:
+        for span_s in repaired_spans_s:  # After a restart, only the log has their readings.
+            monitor.add_readings(*self._read_fed_readings(*span_s))
+            monitor.mark_late_seconds(*span_s)
+        if len(slots) < readings.shape[1] or self._held.spans_s:
             monitor.mark_unscored_readings()
         for span_s in self._late_spans[self._marked_span_count :]:
             if span_s[1] > monitor.time_s:
                 break
             monitor.mark_late_seconds(*span_s)
             self._marked_span_count += 1
-        monitor.restore_context(self._read_fed_readings)
+        monitor.restore_context(self._read_fed_readings, complete_s)
+
+    def _find_complete_s(self, readings: PackedReadings, time_s: int) -> int:
+        """Return the start of the first page from which the archive is whole for `readings`."""
+        times_s, span_s = readings[0] & TIME_MASK, None
+        if (late_s := times_s[times_s < time_s - LATE_S]).size:
+            span_s = int(late_s.min()) - LATE_CONTEXT_S, int(late_s.max()) + LATE_CONTEXT_S
+        return -(-self._log.find_complete_s(span_s) // PAGE_S) * PAGE_S
 
     def _read_fed_readings(self, first_s: int, last_s: int) -> tuple[Integers, Integers, Integers]:
         """A rebuild must meet the log's later readings as new ones, so that it tests them."""
