@@ -293,9 +293,14 @@ class Radio:
             describe_version_mismatch(
                 describe_address(peer), version, describe_address(self.address)
             )
-            for peer, (version, refused_at) in sorted(self._refusals.items())
-            if now - refused_at < REFUSAL_LIFETIME_S and self.get_last_heard(peer) < refused_at
+            for peer, (version, _) in sorted(self._refusals.items())
+            if self.is_refused(peer, now)
         ]
+
+    def is_refused(self, peer: int, now: float) -> bool:
+        """Return whether `peer` has no session because of its protocol version."""
+        _, refused_at = self._refusals.get(peer, (None, -INFINITY))
+        return now - refused_at < REFUSAL_LIFETIME_S and self.get_last_heard(peer) < refused_at
 
     def get_frame_duration_s(self) -> float:
         """Return the serialization time of the frame being received."""

@@ -237,6 +237,10 @@ class DeskReporter:
         """Whether every desk has reported its highest position since this start."""
         return not self._unpolled_desks
 
+    def are_unpolled_desks_refused(self, now: float) -> bool:
+        """Return whether each desk that has not reported runs another protocol version."""
+        return all(self._radio.is_refused(peer, now) for peer in self._unpolled_desks)
+
     @property
     def desk_time(self) -> DeskTime | None:
         """That of the desk which has kept the latest log time, or else has the latest clock."""
