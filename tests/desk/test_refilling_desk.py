@@ -6,8 +6,11 @@ from pathlib import Path
 
 import pytest
 
+from gammamesh.cli import backup, restore
+from gammamesh.protocol.codec.desk_messages import WitnessedCommits
 from tests.desk.scripted_desk import build_decision, build_source, wait_until
 from tests.desk.test_commands import run_command
+from tests.desk.test_decision_api import list_positions, read_events
 
 
 @pytest.mark.parametrize("is_database_lost", [False, True])
@@ -157,3 +160,52 @@ def test_older_decisions_do_not_take_a_copied_incident_back(emptied_pair):
         assert (incident["strength_cps"], incident["attention"]) == (40.0, "acknowledged")
     second.publish(build_decision(0, 3))
     assert second.get_json("/api/incidents/0-1")["state"] == "signal_lost"
+
+
+def restore_backup(desk, directory):
+    """Put `desk` on a new disk, with a backup that lacks its last decision and incident."""
+    desk.publish(build_decision(0, 1))
+    backup.run_command(directory, desk.directory)
+    desk.publish(build_decision(0, 2, build_source("0-2")))
+    desk.stop()
+    shutil.rmtree(desk.directory)
+    restore.run_command(directory, desk.directory)
+
+
+def test_a_restored_desk_serves_no_older_sequence(desk, monkeypatch, tmp_path):
+    monkeypatch.setattr("gammamesh.desk.mirror.statuses.START_WAIT_S", 0.0)
+    monkeypatch.setattr("gammamesh.desk.service.INSPECTION_INTERVAL_S", 0.05)
+    restore_backup(desk, tmp_path / "backup")
+    paths = "regions/0", "regions/0/decisions", "incidents", "cap"
+    for _ in range(2):
+        desk.stop()
+        desk.start(lost_regions=[0])
+        assert [desk.http.get(f"/api/{path}").status_code for path in paths] == [503] * 4
+        assert [item["is_complete"] for item in desk.get_json("/api/regions")] == [0, 1, 1, 1]
+    desk.publish(build_decision(1, 1))
+    assert list_positions(read_events(desk, 1)) == [(1, 1)]
+    desk.publish(build_decision(0, 2, build_source("0-2")))
+    desk.link.lost_regions.clear()
+    assert list_ids(desk) == ["0-2"]
+    wait_until(lambda: not desk.desk.store._load_state(4).unknown_regions)
+    desk.stop()
+    assert desk.start(lost_regions=[0]).get_json("/api/regions/0")["is_complete"]
+
+
+def test_two_restored_desks_do_not_vouch_for_each_other(desk_pair, monkeypatch, tmp_path):
+    monkeypatch.setattr("gammamesh.desk.mirror.statuses.START_WAIT_S", 0.0)
+    for index, desk in enumerate(desk_pair):
+        restore_backup(desk, tmp_path / f"backup-{index}")
+    first, second = desk_pair
+    second.start(lost_regions=[0]).publish(build_decision(0, 2))
+    first.start(lost_regions=[0])
+    wait_until(lambda: first.get_json("/api/regions")[0]["sequence"] == 2)
+    assert first.http.get("/api/regions/0").status_code == 503
+
+
+def test_a_desk_that_restarts_during_its_refill_serves_no_older_sequence(desk, monkeypatch):
+    monkeypatch.setattr("gammamesh.desk.mirror.statuses.START_WAIT_S", 0.0)
+    desk.desk.mirror.handle_witness(0, WitnessedCommits(1, 900, 9))
+    desk.publish(build_decision(0, 1))
+    desk.stop()
+    assert desk.start(lost_regions=[0]).http.get("/api/incidents").status_code == 503

@@ -28,6 +28,7 @@ class PeerState(msgspec.Struct):
     cursor: str
     unwatched_regions: list[int]
     histories: list[RegionIncidentHistory]
+    unknown_regions: list[int] = []
 
 
 class Refill:
@@ -54,6 +55,7 @@ class Refill:
             encode_cursor(self._statuses.build_published_cursor()),
             sorted(self._statuses.outages.unwatched_regions),
             [replace_open_end(item, 0.0) for entry in entries for item in entry.evidence.histories],
+            self._statuses.list_unknown_regions(),
         )
 
     async def follow_peer(self, peer: PeerFollower) -> None:
@@ -90,26 +92,26 @@ class Refill:
             )
             ids = {source.merged_into or source.incident for source in sources}
             self._statuses.copied_incidents[region] = sorted(ids)
-        await self._statuses.adopt_position(position, regions)
+        await self._statuses.adopt_position(position, regions, state.unknown_regions)
         return list(map(int, position.sequences))
 
     def _is_newer(self, history: RegionIncidentHistory) -> bool:
-        """Return whether `history` follows the mirror's position, and any copy with its key."""
-        held = self._copies.get(history.key)
-        is_newest = held is None or _get_position(history) > _get_position(held)
+        """Return whether `history` follows the mirror's position, and any shown with its key."""
+        shown = self._projection.index.list_histories(history.source.incident)
+        is_newest = all(history.position > s.position for s in shown if s.key == history.key)
         return is_newest and self._is_ahead_of_mirror(history)
 
     def _is_ahead_of_mirror(self, history: RegionIncidentHistory) -> bool:
-        return _get_position(history) > self._mirror.position.get_position(history.region)
+        return history.position > self._mirror.position.get_position(history.region)
 
     def select_histories(
         self, histories: Iterable[RegionIncidentHistory]
     ) -> list[RegionIncidentHistory]:
         """Return those of the mirror's `histories` that no newer copy stands in for."""
-        copies = self._copies.items()
-        self._copies = {key: item for key, item in copies if self._is_ahead_of_mirror(item)}
-        return [item for item in histories if item.key not in self._copies]
-
-
-def _get_position(history: RegionIncidentHistory) -> tuple[int, int]:
-    return history.epoch, history.newest_sequence
+        newest = {item.key: item for item in histories}
+        self._copies = {
+            key: copy
+            for key, copy in self._copies.items()
+            if self._is_ahead_of_mirror(copy) and newest.get(key, copy).position <= copy.position
+        }
+        return [item for key, item in newest.items() if key not in self._copies]

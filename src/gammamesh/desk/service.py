@@ -148,6 +148,7 @@ class Desk:
         self.incidents.add_histories(initial.histories)
         self.inspections = InspectionProjection(self.geocoder, self.log)
         self.mirror = Mirror(store, geography, clock, self._handle_histories)
+        self.incidents.add_histories(self.mirror.list_previewed_histories(self.mirror.previews))
         self.supervisor = IncidentSupervisor(
             self.incidents,
             self.log,
@@ -229,6 +230,7 @@ class Desk:
             )
 
     def _handle_histories(self, histories: Iterable[RegionIncidentHistory]) -> None:
+        self.statuses.adopt_previews()
         self.supervisor.handle_histories(self.refill.select_histories(histories))
         self.statuses.mark_fetched_regions()
 
@@ -279,6 +281,7 @@ class Desk:
             records = (await self.statuses.read_snapshot()).statuses
             await self.record_statuses()
             await self.statuses.store_outages()
+            await self.statuses.store_known_regions()
             for record in records:
                 region, now = record.region, self.clock.get_now()
                 status = self.get_link_status(region)
@@ -338,7 +341,7 @@ class Desk:
         sequences, peers = self.list_sequences(), self.peers
         return {
             incident_id: None
-            if any(map(self._is_catching_up, incident.regions))
+            if not self._has_current_state(incident.regions)
             or not all(peer.is_checked for peer in peers)
             or any(p.last_error is None and p.is_ahead(sequences, incident.regions) for p in peers)
             else self._build_marker(incident)
@@ -390,7 +393,7 @@ class Desk:
         )
 
     def list_unverified(self) -> list[UnverifiedRecord]:
-        decisions = map(self.mirror.get_latest_decision, range(len(self.plan.layouts)))
+        decisions = map(self.mirror.get_current_decision, range(len(self.plan.layouts)))
         return [
             item
             for decision in decisions
@@ -400,9 +403,11 @@ class Desk:
 
     def _read_replication(self, regions: Sequence[int]) -> ReplicationStatus:
         statuses, peers, sequences = self.statuses, self.peers, self.list_sequences()
+        is_catching_up = any(map(self._is_catching_up, regions))
         return ReplicationStatus(
             is_current=all(map(statuses.is_current, regions)),
-            is_catching_up=any(map(self._is_catching_up, regions)),
+            is_catching_up=is_catching_up,
+            is_previewed=is_catching_up and self._has_current_state(regions),
             is_refetching=statuses.is_refetching(regions),
             is_awaiting_first_fetch=any(map(statuses.is_awaiting_first_fetch, regions)),
             are_peers_checked=all(peer.is_checked for peer in peers),
@@ -412,6 +417,9 @@ class Desk:
 
     def _is_catching_up(self, region: int) -> bool:
         return self.get_link_status(region).reason is Reason.CATCHING_UP
+
+    def _has_current_state(self, regions: Iterable[int]) -> bool:
+        return all(map(self.statuses.is_previewed, filter(self._is_catching_up, regions)))
 
     def get_held_sequences(self) -> dict[int, int]:
         """Return the newest decision of each region whose log this desk is not still fetching."""

@@ -49,7 +49,7 @@ def require_finding(action: Action) -> None:
 
 def get_evidence_time_s(desk: Desk, region: int) -> int:
     """Return the newest second that the published decisions of `region` are known to include."""
-    decision, status = desk.mirror.get_latest_decision(region), desk.get_link_status(region)
+    decision, status = desk.mirror.get_current_decision(region), desk.get_link_status(region)
     assert decision is not None
     return decision.time_s + status.evidence_offset_s * (status.sequence == decision.sequence)
 

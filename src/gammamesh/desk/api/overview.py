@@ -134,7 +134,8 @@ class OverviewCache:
 
     def _build_row(self, status: RegionStatusRecord) -> RegionRow:
         row = RegionRow(*get_row_fields(status))
-        row.is_lagging = self._desk.statuses.is_lagging(status.region)
+        statuses, region = self._desk.statuses, status.region
+        row.is_lagging = statuses.is_lagging(region) and not statuses.is_previewed(region)
         return row
 
     def _summarize_health(self, snapshot: StatusSnapshot) -> HealthSummary:

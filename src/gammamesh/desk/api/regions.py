@@ -33,11 +33,14 @@ def parse_cursor(desk: Desk, text: str) -> Cursor:
         raise HTTPException(400, str(error)) from error
 
 
-async def check_sequence(desk: Desk, region: int, after: int) -> None:
+async def check_sequence(desk: Desk, region: int, after: int, *, is_status: bool = False) -> None:
+    """Raise unless the log of `region` has reached `after`, or with `is_status` its preview."""
     check_region(desk, region)
     await desk.statuses.wait_for_start([region])
     await desk.statuses.wait_for_sequences([region])
-    if (sequence := int(desk.mirror.sequences[region])) < after:
+    mirror = desk.mirror
+    decision = (mirror.get_current_decision if is_status else mirror.get_latest_decision)(region)
+    if (sequence := decision.sequence if decision else 0) < after:
         message = f"this desk is at sequence {sequence} of region {region}, behind {after}"
         raise HTTPException(503, message, RETRY_HEADERS)
 
@@ -73,7 +76,7 @@ async def get_region(
     desk: ViewerDesk, region: int, confirm: bool = False, after: After = 0
 ) -> Response:
     """One status. With `confirm`, a quorum confirmed it after this request, or it is undecided."""
-    await check_sequence(desk, region, after)
+    await check_sequence(desk, region, after, is_status=True)
     read_status = desk.statuses.confirm_status if confirm else desk.statuses.read_status
     status = await read_status(region)
     if desk.statuses.is_sequence_unknown(region):
@@ -138,7 +141,9 @@ async def follow_events(
     elif start == "beginning":
         position.sequences[:] = 0
     elif start == "latest":
-        position.sequences[position.sequences > 0] -= 1
+        has_latest = position.sequences > 0
+        has_latest[desk.statuses.list_restored_regions()] = False
+        position.sequences[has_latest] -= 1
     events = stream_events(desk.mirror, position, desk.statuses if statuses else None)
     return StreamingResponse(
         stop_at_revocation(desk, authorization, events),

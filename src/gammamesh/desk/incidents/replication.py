@@ -8,7 +8,8 @@ class ReplicationStatus(NamedTuple):
     """The status for some regions. The defaults are those of a desk that lacks nothing.
 
     `is_current`: quorums have confirmed that this desk has all their decisions. `is_catching_up`:
-    it is fetching some. `is_refetching`: it lacks some that it had published before its start.
+    it is fetching some. `is_previewed`: it is, and shows the newest of each such region.
+    `is_refetching`: it lacks some that it had published before its start.
     `is_awaiting_first_fetch`: one has not been current since the start, but is expected to be.
     `are_peers_checked`: it has read all its peers' records, or has failed to.
     `is_peer_ahead`: a peer has reported a newer decision of one. `may_peer_be_ahead`: a peer has a
@@ -17,6 +18,7 @@ class ReplicationStatus(NamedTuple):
 
     is_current: bool = True
     is_catching_up: bool = False
+    is_previewed: bool = False
     is_refetching: bool = False
     is_awaiting_first_fetch: bool = False
     are_peers_checked: bool = True

@@ -5,6 +5,9 @@ desk that restarts without it.
 
 After a resume, the log's own decisions replace any that it has lost. Those stay stored, and are
 shown in the records that replace them.
+
+While a region's backlog is fetched, its newest decision is published as a preview. That changes the
+histories and the status, but never the ordered log that readers follow.
 """
 
 import asyncio
@@ -30,6 +33,7 @@ from gammamesh.desk.types.histories import (
     link_concurrent_histories,
     update_histories,
 )
+from gammamesh.desk.types.preview import Preview, advance_preview
 from gammamesh.model.decision import Acceptance, Decision
 from gammamesh.model.record import build_decision_record
 from gammamesh.protocol.codec.desk_messages import WitnessedCommits
@@ -47,7 +51,8 @@ class Mirror:
     """The DeskLink's listener. `handle_histories` runs as decisions are published.
 
     `acceptances` holds the last logged state of each (region, key). `position` is the cursor of a
-    reader who has seen everything, and `sequences` are its sequences.
+    reader who has seen everything, and `sequences` are its sequences. `previews` are by region, and
+    each follows `position`.
     """
 
     def __init__(
@@ -68,6 +73,8 @@ class Mirror:
         """What this desk had published before its start. Its database may lack some of that."""
         self.changed = ChangeSignal()
         self.acceptances = dict(store.initial.acceptances)
+        self.previews = dict(store.initial.previews)
+        self._pending_previews: list[ReceivedDecision] = []
         self._recent = [deque[ReceivedDecision](maxlen=RECENT_DECISION_COUNT) for _ in regions]
         self._recent_json: list[dict[int, bytes]] = [{} for _ in regions]
         self._histories: list[dict[str, RegionIncidentHistory]] = [{} for _ in regions]
@@ -95,13 +102,20 @@ class Mirror:
     def handle_decision(self, decision: Decision, now: float, is_new: bool = False) -> None:
         if is_new:
             self._new_keys.add((decision.region, decision.sequence))
-        received_at, received_s = time.time(), round(self._clock.read_site_time(), 3)
-        decided_at = min(received_at, self._clock.convert_site_time(decision.time_s + 1))
-        received = ReceivedDecision(decision, received_s, received_at, decided_at)
+        received = self._date_arrival(decision)
         self._pending_decisions.append(received)
         self._pending_by_key[decision.region, decision.sequence] = received
         self._received_count += 1
         self._has_decisions.set()
+
+    def handle_preview(self, decision: Decision) -> None:
+        self._pending_previews.append(self._date_arrival(decision))
+        self._has_decisions.set()
+
+    def _date_arrival(self, decision: Decision) -> ReceivedDecision:
+        received_at, received_s = time.time(), round(self._clock.read_site_time(), 3)
+        decided_at = min(received_at, self._clock.convert_site_time(decision.time_s + 1))
+        return ReceivedDecision(decision, received_s, received_at, decided_at)
 
     def handle_replacements(self, replacements: list[Replacement], now: float) -> None:
         for lost, logged in replacements:
@@ -133,13 +147,21 @@ class Mirror:
 
     async def _commit_pending(self) -> None:
         received_decisions, witnesses = list(self._pending_decisions), dict(self._pending_witnesses)
-        if not received_decisions and not witnesses:
+        if not (received_decisions or witnesses or self._pending_previews):
             return
         new_keys, self._new_keys = self._new_keys, set()
         changes: dict[int, dict[str, RegionIncidentHistory]] = {}
+        previews: dict[int, Preview | None] = {}
+        lost_previews: list[ReceivedDecision] = []
         for received in map(self._restore_arrival_time, received_decisions):
             region = received.decision.region
             changed = changes.setdefault(region, {})
+            preview = previews.get(region, self.previews.get(region))
+            if preview is not None and received.position >= preview.received.position:
+                previews[region] = None
+                changed |= preview.resolve_histories(self._histories[region] | changed, received)
+                if received.position != preview.received.position:
+                    lost_previews.append(preview.received)
             updated = list(update_histories(self._histories[region] | changed, received))
             changed.update((item.source.incident, item) for item in updated)
             self._index_starts(updated)
@@ -152,8 +174,9 @@ class Mirror:
         histories = [history for changed in changes.values() for history in changed.values()]
         lost = list(self._pending_lost)
         acceptances = _list_acceptance_changes(received_decisions, lost)
+        self._advance_previews(previews, changes)
         await self._store.append_decisions(
-            received_decisions, lost, histories, acceptances, witnesses
+            received_decisions, lost + lost_previews, histories, acceptances, witnesses, previews
         )
         del self._pending_decisions[: len(received_decisions)], self._pending_lost[: len(lost)]
         self._pending_by_key = {
@@ -165,11 +188,50 @@ class Mirror:
                 self.acceptances.pop(key, None)
             else:
                 self.acceptances[key] = acceptance
-        if received_decisions:
+        if received_decisions or previews:
             self._published_count += len(received_decisions)
-            self._index(received_decisions, lost, histories)
-            self._handle_histories(histories)
+            self._index(received_decisions, lost + lost_previews, histories)
+            self.previews = {key: item for key, item in (self.previews | previews).items() if item}
+            shown = [
+                *map(self._select_history, histories),
+                *self.list_previewed_histories(previews),
+            ]
+            self._handle_histories(shown)
             self.changed.notify()
+
+    def _advance_previews(
+        self,
+        previews: dict[int, Preview | None],
+        changes: dict[int, dict[str, RegionIncidentHistory]],
+    ) -> None:
+        """Move the pending previews into `previews`, which holds those that this commit changes.
+
+        Readers of the log wait during a preview, so only a located suspicion begins one.
+        """
+        pending, self._pending_previews = self._pending_previews, []
+        positions = {item.decision.region: item.position for item in self._pending_decisions}
+        for received in map(self._restore_arrival_time, pending):
+            decision, region = received.decision, received.decision.region
+            previous = previews.get(region, self.previews.get(region))
+            is_due = bool(decision.sources or decision.unverified)
+            if previous is not None:
+                is_due = received.position > previous.received.position
+            if is_due and received.position > positions.get(region, (0, 0)):
+                logged = self._histories[region] | changes.get(region, {})
+                previews[region] = advance_preview(previous, logged, received)
+
+    def _select_history(self, logged: RegionIncidentHistory) -> RegionIncidentHistory:
+        preview = self.previews.get(logged.region)
+        return logged if preview is None else preview.select_history(logged)
+
+    def list_previewed_histories(self, regions: Iterable[int]) -> list[RegionIncidentHistory]:
+        """Return the histories that the previews of `regions` show in place of the logged ones."""
+        histories: dict[str, RegionIncidentHistory] = {}
+        for region in self.previews.keys() & regions:
+            active = (item for item in self._histories[region].values() if item.is_active)
+            shown = *map(self._select_history, active), *self.previews[region].histories.values()
+            histories.update((item.key, item) for item in shown)
+        return list(histories.values())
 
     def _index_starts(self, histories: Iterable[RegionIncidentHistory]) -> None:
         starts_s = self._latest_starts_s
@@ -195,9 +257,8 @@ class Mirror:
 
         Its first receipt is lost, and its alarm must not get a new escalation timeout.
         """
-        decision = received.decision
-        published = self.previous_position.get_position(decision.region)
-        if (decision.epoch, decision.sequence) > published or received.decided_at is None:
+        published = self.previous_position.get_position(received.decision.region)
+        if received.position > published or received.decided_at is None:
             return received
         return msgspec.structs.replace(received, received_at=received.decided_at)
 
@@ -235,6 +296,11 @@ class Mirror:
     def get_latest_decision(self, region: int) -> Decision | None:
         recent = self._recent[region]
         return recent[-1].decision if recent else None
+
+    def get_current_decision(self, region: int) -> Decision | None:
+        """Return the previewed decision of `region`, or else its latest."""
+        preview = self.previews.get(region)
+        return self.get_latest_decision(region) if preview is None else preview.received.decision
 
     async def read_decisions(self, ranges: list[tuple[int, int, int]]) -> list[ReceivedDecision]:
         """Return each inclusive (region, first_sequence, last_sequence) of published decisions.

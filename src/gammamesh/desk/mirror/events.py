@@ -27,7 +27,8 @@ async def stream_events(
     """Yield every decision after `cursor`, and status changes if `statuses` is given.
 
     The stream has no queue: a slow reader only holds its cursor. A region in which this desk is
-    behind `cursor` yields no decision, and is undecided, until the desk has caught up. Where
+    behind `cursor` yields no decision, and is undecided, until the desk has caught up. So is a
+    previewed one, whose status must not overtake the stream's decisions. Where
     `cursor` has passed decisions that a resume lost, the log's own come first, as `replacement`
     events.
     """
@@ -48,7 +49,7 @@ async def stream_events(
             continue
         if statuses is not None:
             snapshot = await statuses.read_snapshot()
-            lagging_regions = cursor.find_regions_after(mirror.position)
+            lagging_regions = {*cursor.find_regions_after(mirror.position), *mirror.previews}
             if changes := b"".join(_format_changes(snapshot, cursor, lagging_regions, sent_codes)):
                 yield changes
         await mirror.changed.wait_for_change(revision, heartbeat_at - time.monotonic())
@@ -90,7 +91,7 @@ async def _encode_replacements(mirror: Mirror, cursor: Cursor, region: int) -> A
 def _format_changes(
     snapshot: StatusSnapshot,
     cursor: Cursor,
-    lagging_regions: list[int],
+    lagging_regions: set[int],
     sent_codes: NDArray[np.int64],
 ) -> Iterator[bytes]:
     """Status events do not move the cursor, so they carry no id."""

@@ -33,6 +33,7 @@ from gammamesh.model.decision import Cause, Decision, Reason, Verdict
 from gammamesh.model.limit import round_limit
 from gammamesh.model.plan import DeskPlan
 from gammamesh.model.status import EngineHealth
+from gammamesh.protocol.codec.desk_messages import WitnessedCommits
 from gammamesh.runtime.clock import SiteClock
 
 SNAPSHOT_LIFETIME_S = 0.2
@@ -46,7 +47,10 @@ STATE_CODES = {state: code for code, state in enumerate(STATES)}
 
 @dataclass(eq=False)
 class StatusSnapshot:
-    """All regions' statuses, shared by the readers that ask until `expiry`."""
+    """All regions' statuses, shared by the readers that ask until `expiry`.
+
+    `sequences` are those of the ordered logs, which the status of a lagging region exceeds.
+    """
 
     statuses: list[RegionStatusRecord]
     sequences: RegionNumbers
@@ -105,15 +109,18 @@ class RegionStatusCache:
         self._store = store
         self.evidence_times_s = dict(store.initial.evidence_times_s)
         self._min_position = Cursor(*(numbers.copy() for numbers in mirror.previous_position))
-        """What this desk before its start, or a peer, is known to have published."""
+        """What this desk before its start, a preview, or a peer is known to have published."""
         self._lagging_regions = set(self._min_position.find_regions_after(mirror.position))
         self._refetched_regions = frozenset(self._lagging_regions)
         self._unfetched_regions = set(range(len(plan.layouts)))
-        self._unknown_regions = {
-            region
-            for region in self._unfetched_regions
-            if not (self._min_position.sequences[region] or mirror.sequences[region])
-        }
+        self._stored_unknown = store.initial.unknown_regions & self._unfetched_regions
+        self._unknown_regions = set(self._stored_unknown)
+        for region in self._unfetched_regions:
+            # A witness beyond the stored sequence shows a refill that a restart has interrupted.
+            witness = store.initial.witnesses.get(region, WitnessedCommits())
+            stored = max(self._min_position.sequences[region], mirror.sequences[region])
+            if stored < max(witness.sequence, 1):
+                self._unknown_regions.add(region)
         self.copied_incidents: dict[int, list[str]] = {}
         """By region, its `open_incidents` at the peer's position."""
         self._stored_unwatched = store.initial.unwatched_regions
@@ -121,6 +128,7 @@ class RegionStatusCache:
             self._started_at, self.evidence_times_s, self._stored_unwatched
         )
         self._snapshot = StatusSnapshot([], mirror.sequences.copy(), -math.inf)
+        self.adopt_previews()
 
     def is_current(self, region: int) -> bool:
         """Return whether a quorum has confirmed that this desk has published every decision."""
@@ -129,18 +137,28 @@ class RegionStatusCache:
 
     def is_lagging(self, region: int) -> bool:
         """Return whether this desk lacks decisions that it or a peer is known to have published."""
+        position = self._mirror.position
         if region in self._lagging_regions and (
             self.is_current(region)
-            or self._min_position.get_position(region) <= self._mirror.position.get_position(region)
+            or all(
+                a[region] <= b[region] for a, b in zip(self._min_position, position, strict=True)
+            )
         ):
             self._lagging_regions.remove(region)
         return region in self._lagging_regions
 
+    def is_previewed(self, region: int) -> bool:
+        """Return whether a preview has the newest decision that is known to be published."""
+        preview = self._mirror.previews.get(region)
+        return bool(
+            preview and preview.received.position >= self._min_position.get_position(region)
+        )
+
     def is_sequence_unknown(self, region: int) -> bool:
         """Return whether neither this desk's files, a peer nor `region` has given its sequence.
 
-        A new disk cannot tell a new region from one whose decisions it has lost. A region that
-        awaits its first start has said that it has none.
+        A new disk cannot tell a new region from one whose decisions it has lost, and a backup lacks
+        all later ones. A region that awaits its first start has said that it has none.
         """
         if region in self._unknown_regions and (
             self.is_current(region)
@@ -149,8 +167,21 @@ class RegionStatusCache:
             self._unknown_regions.remove(region)
         return region in self._unknown_regions
 
+    def list_unknown_regions(self) -> list[int]:
+        return list(filter(self.is_sequence_unknown, sorted(self._unknown_regions)))
+
+    def list_restored_regions(self) -> list[int]:
+        """Return the unknown regions whose stored decisions are those of a backup."""
+        return list(filter(self.is_sequence_unknown, sorted(self._stored_unknown)))
+
+    async def store_known_regions(self) -> None:
+        """Store those whose sequence has become known. The others stay unknown after a restart."""
+        if regions := self._stored_unknown - self._unknown_regions:
+            self._stored_unknown -= regions
+            await self._store.mark_known_regions(regions)
+
     def is_complete(self, region: int) -> bool:
-        """Return False while this desk may lack decisions from before its start."""
+        """Return False while this desk may lack decisions from before its start or a preview."""
         return not (
             self.is_lagging(region)
             or self.is_sequence_unknown(region)
@@ -158,7 +189,8 @@ class RegionStatusCache:
         )
 
     def list_incomplete_regions(self) -> list[int]:
-        return [item for item in self.list_unfetched_regions() if not self.is_complete(item)]
+        regions = sorted({*self.list_unfetched_regions(), *self._lagging_regions})
+        return [region for region in regions if not self.is_complete(region)]
 
     def list_unfetched_regions(self) -> list[int]:
         """Return the regions that have not been current since the start."""
@@ -169,20 +201,32 @@ class RegionStatusCache:
     def is_starting(self) -> bool:
         return self._clock.get_now() < self._started_at + START_WAIT_S
 
-    async def adopt_position(self, position: Cursor, regions: Iterable[int]) -> None:
-        """Serve no sequence of `regions` before a peer's `position`, also after a restart."""
+    async def adopt_position(
+        self, position: Cursor, regions: set[int], unknown_regions: Iterable[int]
+    ) -> None:
+        """Serve no sequence of `regions` before a peer's `position`, also after a restart.
+
+        The peer's sequences of `unknown_regions` are only lower bounds.
+        """
+        known = regions.intersection(position.sequences.nonzero()[0].tolist())
+        self._unknown_regions -= known.difference(unknown_regions)
         rows = []
         for region in set(position.find_regions_after(self._min_position)).intersection(regions):
             epoch, sequence = position.get_position(region)
-            self._min_position.sequences[region], self._min_position.epochs[region] = (
-                sequence,
-                epoch,
-            )
-            self._lagging_regions.add(region)
-            self._unknown_regions.discard(region)
-            self._snapshot.stale_regions.add(region)
+            self._raise_min_position(region, (epoch, sequence))
             rows.append((region, sequence, epoch))
         await self._store.published.raise_positions(rows, should_sync=False)
+
+    def adopt_previews(self) -> None:
+        """Serve no sequence before that of a region's preview. Call as the mirror publishes."""
+        for region, preview in self._mirror.previews.items():
+            self._raise_min_position(region, preview.received.position)
+
+    def _raise_min_position(self, region: int, position: tuple[int, int]) -> None:
+        position = max(position, self._min_position.get_position(region))
+        self._min_position.epochs[region], self._min_position.sequences[region] = position
+        self._lagging_regions.add(region)
+        self._snapshot.stale_regions.add(region)
 
     async def store_outages(self) -> None:
         """Store the unwatched regions, which stay so across a restart."""
@@ -331,7 +375,8 @@ class RegionStatusCache:
         if failed_ranks and reason is Reason.DETECTORS_SILENT:
             reason = Reason.EVIDENCE_GAP  # They had no node to report to.
         evidence_age_s = self._track_evidence_age(region, status.evidence_age_s)
-        sources = decision.sources if decision else ()
+        shown = self._mirror.get_current_decision(region)
+        sources = shown.sources if shown else ()
         health = status.current_health
         coverage: Decision | EngineHealth = decision or EngineHealth()
         if is_unwatched or leader_rank is None:
@@ -371,10 +416,17 @@ class RegionStatusCache:
                 self._plan.layouts[region].detectors[slot].id for slot in status.forging_slots
             ),
         )
-        if self.is_lagging(region):
-            record = build_lagging_status(record, int(self._min_position.sequences[region]))
+        if not self.is_lagging(region):
+            return record
+        record = build_lagging_status(record, int(self._min_position.sequences[region]))
+        if shown is None or not self.is_previewed(region):
             ids = self.copied_incidents.get(region, record.open_incidents)
             return msgspec.structs.replace(record, open_incidents=ids)
+        # A preview is never `clear`, because the backlog may hold an incident that nobody has seen.
+        if shown.verdict is Verdict.ALARM and status.alarm_sequence == shown.sequence:
+            return msgspec.structs.replace(
+                record, verdict=shown.verdict, reason=shown.reason, cause=None
+            )
         return record
 
     def _track_evidence_age(self, region: int, reported_age_s: float | None) -> float | None:

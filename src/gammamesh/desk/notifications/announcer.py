@@ -151,6 +151,7 @@ class Announcer:
             handover_s=REGION_HANDOVER_S / self._clock.speed,
             started_at=supervisor.started_at,
             now=time.time(),
+            is_end_provisional=any(item.is_end_provisional for item in entry.evidence.histories),
         )
 
     def _is_closed_history(self, status: DeferralStatus) -> bool:

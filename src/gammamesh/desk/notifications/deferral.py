@@ -17,6 +17,8 @@ from gammamesh.model.config.desk import NotificationEvent
 class DeferralReason(Enum):
     LOG_REPLAY = auto()
     """Its region's log is being fetched, and it is old or already has an all-clear."""
+    UNFETCHED_ENDING = auto()
+    """A preview omits it, and the decision that says whether its signal was lost is not here."""
     CHANGED_WHILE_STOPPED = auto()
     """It was announced, has no fact since the start, and its regions have yet to be fetched."""
     UNREAD_PEER_RECORDS = auto()
@@ -48,6 +50,7 @@ class DeferralStatus(NamedTuple):
     handover_s: float
     started_at: float
     now: float
+    is_end_provisional: bool = False
 
     def is_recent(self, unix_time: float) -> bool:
         return self.now - unix_time < HISTORY_AGE_S
@@ -60,7 +63,9 @@ def find_deferral_reason(status: DeferralStatus) -> DeferralReason | None:
     has_all_clear = any(
         item.acceptance or item.disposition not in (None, "threat") for item in incident.records
     )
-    is_replayed = not status.is_recent(status.evidence_at) or (has_all_clear and not is_announced)
+    is_present = status.is_active and replication.is_previewed
+    is_old = not (is_present or status.is_recent(status.evidence_at))
+    is_replayed = is_old or (has_all_clear and not is_announced)
     is_unchanged = has_earlier_evidence and all(
         item.created_at < status.started_at for item in incident.records
     )
@@ -69,6 +74,7 @@ def find_deferral_reason(status: DeferralStatus) -> DeferralReason | None:
     is_only_loss_due = not status.is_active and status.due_events == ["signal_lost"]
     conditions = {
         DeferralReason.LOG_REPLAY: is_replayed and replication.is_catching_up,
+        DeferralReason.UNFETCHED_ENDING: is_only_loss_due and status.is_end_provisional,
         DeferralReason.CHANGED_WHILE_STOPPED: (
             is_announced and is_unchanged and replication.is_awaiting_first_fetch
         ),

@@ -20,6 +20,7 @@ from gammamesh.desk.types.checkpoint import IncidentCheckpoint
 from gammamesh.desk.types.cursor import RecordCursor
 from gammamesh.desk.types.histories import ReceivedDecision, RegionIncidentHistory, update_histories
 from gammamesh.desk.types.notification import Notification
+from gammamesh.desk.types.preview import Preview
 from gammamesh.desk.types.records import Record
 from gammamesh.desk.types.released_logs import StoredHistory
 from gammamesh.desk.types.watch_log import SegmentKey, WatchSegment
@@ -68,6 +69,8 @@ EVIDENCE_PREFIX = "evidence."
 ATTENTION_PREFIX = "attention."
 UNWATCHED_PREFIX = "unwatched."
 PEER_CURSOR_PREFIX = "peer."
+UNKNOWN_PREFIX = "unknown."
+PREVIEW_PREFIX = "preview."
 CHECKPOINT_NAME = "incident_checkpoint"
 WRITE_TIMEOUT_S = 5.0
 RESERVE_TIMEOUT_S = 5.0
@@ -88,6 +91,7 @@ class StoredDesk(NamedTuple):
 
     latest_decisions: list[ReceivedDecision]
     lost_decisions: list[ReceivedDecision]
+    previews: dict[int, Preview]
     witnesses: dict[int, WitnessedCommits]
     histories: list[RegionIncidentHistory]
     acceptances: dict[tuple[int, int], Acceptance]
@@ -96,6 +100,7 @@ class StoredDesk(NamedTuple):
     peer_cursors: dict[str, RecordCursor]
     evidence_times_s: dict[int, int]
     unwatched_regions: set[int]
+    unknown_regions: set[int]
     attention_times: dict[str, float]
     notifications: list[Notification]
     pending_notification_keys: list[str]
@@ -182,7 +187,18 @@ class DeskStore:
                 records = _salvage_records(file.path, file.identity)
                 self._commit(_build_record_rows(PUT_RECORD, records))
             self.initial = self._load_state(region_count)
+            if file.is_restored:
+                self._mark_restored_regions(region_count)
             self._restore_reserved_records()
+
+    def _mark_restored_regions(self, region_count: int) -> None:
+        """This desk may have published later decisions than its backup has, in every region."""
+        regions = self.initial.unknown_regions
+        regions.update(range(region_count))
+        self._write_blocking(_build_flag_rows(UNKNOWN_PREFIX, dict.fromkeys(regions, True)))
+        if self.write_error is None:
+            with contextlib.suppress(StorageError), self._file.convert_errors():
+                self._file.clear_restore_mark()  # If this fails, the next start marks them again.
 
     async def refresh_backup_time(self) -> None:
         """Read when the newest backup began. On a hung disk, `backup_time` stays as it is."""
@@ -223,6 +239,10 @@ class DeskStore:
             lost_decisions=self._select(
                 ReceivedDecision, "SELECT body FROM lost_decisions ORDER BY rowid"
             ),
+            previews={
+                int(name): _decode_row(body, Preview)
+                for name, body in self._select_counters(PREVIEW_PREFIX).items()
+            },
             witnesses={
                 region: _decode_row(body, WitnessedCommits)
                 for region, body in execute("SELECT region, body FROM witnesses")
@@ -245,6 +265,7 @@ class DeskStore:
                 int(name): time_s for name, time_s in self._select_counters(EVIDENCE_PREFIX).items()
             },
             unwatched_regions=set(map(int, self._select_counters(UNWATCHED_PREFIX))),
+            unknown_regions=set(map(int, self._select_counters(UNKNOWN_PREFIX))),
             attention_times=self._select_counters(ATTENTION_PREFIX),
             notifications=self._select(Notification, "SELECT body FROM notices ORDER BY rowid"),
             pending_notification_keys=[
@@ -283,8 +304,9 @@ class DeskStore:
         histories: Iterable[RegionIncidentHistory],
         acceptances: Mapping[tuple[int, int], Acceptance | None],
         witnesses: Mapping[int, WitnessedCommits],
+        previews: Mapping[int, Preview | None] = {},
     ) -> None:
-        """Store all in one transaction. An acceptance of None deletes that (region, key)."""
+        """Store all in one transaction. An acceptance or a preview of None deletes that key."""
         values: dict[tuple[Any, ...], object] = {}
         for received in received_decisions:
             decision = received.decision
@@ -295,11 +317,12 @@ class DeskStore:
         values |= {(PUT_ACCEPTANCE, *key): item for key, item in acceptances.items()}
         values |= {(PUT_HISTORY, item.source.incident, item.region): item for item in histories}
         values |= {(PUT_WITNESS, region): witness for region, witness in witnesses.items()}
+        values |= {(PUT_COUNTER, f"{PREVIEW_PREFIX}{key}"): item for key, item in previews.items()}
         await self._write(
             {key: (None if value is None else _encode_row(value),) for key, value in values.items()}
         )
-        if received_decisions:
-            decisions = (received.decision for received in received_decisions)
+        previewed = (preview.received for preview in previews.values() if preview is not None)
+        if decisions := [received.decision for received in (*received_decisions, *previewed)]:
             positions = [(item.region, item.sequence, item.epoch) for item in decisions]
             await self.published.raise_positions(positions, self.write_error is not None)
 
@@ -346,12 +369,11 @@ class DeskStore:
 
     async def write_unwatched(self, changes: Mapping[int, bool]) -> None:
         """Store, by region, whether it is unwatched."""
-        await self._write(
-            {
-                (PUT_COUNTER, f"{UNWATCHED_PREFIX}{key}"): (value or None,)
-                for key, value in changes.items()
-            }
-        )
+        await self._write(_build_flag_rows(UNWATCHED_PREFIX, changes))
+
+    async def mark_known_regions(self, regions: Iterable[int]) -> None:
+        """Remove `regions` from the `unknown_regions` of the next start."""
+        await self._write(_build_flag_rows(UNKNOWN_PREFIX, dict.fromkeys(regions, False)))
 
     async def write_attention_times(self, times: Mapping[str, float | None]) -> None:
         """Store each incident's `attention_at`."""
@@ -527,6 +549,10 @@ def _join_inserts(rows: Rows) -> Iterator[tuple[str, list[Any]]]:
         for first in range(0, len(values), row_count):
             batch = values[first : first + row_count]
             yield statement + f", {placeholders}" * (len(batch) - 1), [*itertools.chain(*batch)]
+
+
+def _build_flag_rows(prefix: str, flags: Mapping[int, bool]) -> Rows:
+    return {(PUT_COUNTER, f"{prefix}{key}"): (value or None,) for key, value in flags.items()}
 
 
 def _build_record_rows(statement: str, records: Iterable[Record]) -> Rows:

@@ -53,6 +53,11 @@ class ReceivedDecision(Struct, frozen=True, array_like=True):
         """The absolute difference between the decision's date and its arrival."""
         return abs(self.received_s - self.decision.time_s)
 
+    @property
+    def position(self) -> tuple[int, int]:
+        """(epoch, sequence), which orders the decisions of one region."""
+        return self.decision.epoch, self.decision.sequence
+
 
 class ListedInterval(Struct, frozen=True, kw_only=True):
     """A run of decisions that list the incident. `end_sequence` is the first that omits it.
@@ -151,6 +156,16 @@ class RegionIncidentHistory(Struct, frozen=True, kw_only=True):
     def list_all_estimates(self) -> list[Estimate]:
         """Return `estimates` with the `omitted` ones, in the order of their decisions."""
         return list(heapq.merge(self.estimates, self.omitted, key=lambda item: item.sequence))
+
+    @property
+    def position(self) -> tuple[int, int]:
+        """(epoch, newest_sequence), which orders the versions of one history."""
+        return self.epoch, self.newest_sequence
+
+    @property
+    def is_end_provisional(self) -> bool:
+        """Whether a preview omits it, and the decision that ended it has yet to be fetched."""
+        return self.intervals[-1].end_sequence == self.last_sequence
 
     def list_acceptance_times_s(self) -> list[float]:
         """Return the `end_s` of each interval that an acceptance ended."""

@@ -24,9 +24,13 @@ def get_epoch(term: int) -> int:
     return term // LOG_GAP_TERM_JUMP
 
 
-def add_fork(forks: tuple[Fork, ...], fork: Fork) -> tuple[Fork, ...]:
+def may_drop_commits(term: int, next_term: int) -> bool:
     """Only a recovery through the witnesses or past a log gap can drop commits. Both skip terms."""
-    if fork.next_term - fork.position.term < WITNESS_TERM_JUMP // 2:
+    return next_term - term >= WITNESS_TERM_JUMP // 2
+
+
+def add_fork(forks: tuple[Fork, ...], fork: Fork) -> tuple[Fork, ...]:
+    if not may_drop_commits(fork.position.term, fork.next_term):
         return forks
     return (*forks, fork)[-MAX_FORK_COUNT:]
 

@@ -32,7 +32,6 @@ from gammamesh.protocol.codec.desk_messages import (
     AcceptanceRequest,
     Commit,
     DecisionPush,
-    DecisionReply,
     DecisionRequest,
     DetectorQuery,
     Excerpt,
@@ -60,13 +59,10 @@ from gammamesh.protocol.codec.reading_codec import encode_readings
 from gammamesh.protocol.link.port import MAX_MESSAGE_BYTES, Priority, Radio
 from gammamesh.region.clock.log_clock import DeskTime
 from gammamesh.region.clock.timeline import TimeMapping
-from gammamesh.region.log.archive import (
-    has_expired_since,
-    is_archived_since,
-    read_encoded_decisions,
-)
+from gammamesh.region.log.archive import has_expired_since, is_archived_since
 from gammamesh.region.log.store import RegionStore
 from gammamesh.region.reports.commit_tags import CommitTagger
+from gammamesh.region.reports.decision_replies import DecisionReplier
 from gammamesh.region.reports.follower_reads import FollowerReads
 from gammamesh.region.reports.queries import QueryRelay
 
@@ -98,8 +94,6 @@ PAGE_WAIT_S = 2.0
 MAX_PENDING_POLL_COUNT = 16
 MAX_PUSH_BACKLOG_BYTES = 1500
 MAX_REDUNDANT_PUSH_BYTES = 200
-MAX_REPLY_BYTES = 600
-MAX_URGENT_DECISION_COUNT = 4
 
 
 class ReplicaView(Protocol):
@@ -221,6 +215,7 @@ class DeskReporter:
         self._view = view
         self._sessions = {peer: DeskSession() for peer in plan.link_keys if is_desk(peer)}
         self._unpolled_desks = set(self._sessions)
+        self._replier = DecisionReplier(radio, store, list(self._sessions), self._create_commit)
         self._page_requests: dict[int, tuple[ReadingRequest, float]] = {}
         self._is_elected = False
         self._proposed_sequence = 0
@@ -254,6 +249,7 @@ class DeskReporter:
     def handle_session(self, peer: int, now: float) -> None:
         self._sessions[peer] = DeskSession(is_open=True)
         self._page_requests.pop(peer, None)
+        self._replier.handle_session(peer)
         self._update_deadline = now
 
     def receive(self, peer: int, payload: bytes, now: float) -> None:
@@ -277,16 +273,8 @@ class DeskReporter:
             case Witness():
                 self._observe_claims(message.commits, 0, now)
                 self._unpolled_desks.discard(peer)
-            case DecisionRequest(after_sequence, count):
-                decisions = read_encoded_decisions(
-                    self._store, after_sequence, count, MAX_REPLY_BYTES
-                )
-                reply = DecisionReply(after_sequence, self._create_commit(), *decisions)
-                # A refilling desk must not fill the transmitter, but a missed alarm is urgent.
-                is_bulk = count > MAX_URGENT_DECISION_COUNT
-                self._send_reliably(
-                    [peer], reply, Priority.BACKFILL if is_bulk else Priority.FRESH, now
-                )
+            case DecisionRequest():
+                self._replier.receive_request(peer, message, now)
             case AcceptanceRequest():
                 acceptance = decode_acceptance(message.data)
                 if self._view.is_acceptance_logged(acceptance):
@@ -352,7 +340,8 @@ class DeskReporter:
         if now >= self._report_deadline:
             self._send_reports(now)
         witness_deadline = self._witness_deadline if self._unpolled_desks else math.inf
-        return min(self._update_deadline, witness_deadline, self._report_deadline)
+        reply_deadline = self._replier.poll(self._is_elected, now)
+        return min(self._update_deadline, witness_deadline, self._report_deadline, reply_deadline)
 
     def _create_commit(self) -> Commit:
         decision = self._view.last_decision

@@ -1,0 +1,94 @@
+"""Answers the desks' requests for decisions, within the air time that a backlog may take."""
+
+import math
+from collections.abc import Callable, Sequence
+
+from gammamesh.protocol.codec.desk_messages import (
+    MAX_URGENT_DECISION_COUNT,
+    Commit,
+    DecisionReply,
+    DecisionRequest,
+    encode_message,
+)
+from gammamesh.protocol.link.port import MAX_MESSAGE_BYTES, Priority, Radio
+from gammamesh.region.log.archive import read_encoded_decisions
+from gammamesh.region.log.store import RegionStore
+
+MAX_REPLY_BYTES, MAX_SHARE_BYTES = 600, 200
+SATURATED_SHARE_FRACTION, SHARE_FRACTION = 0.2, 0.4
+"""Of a follower's radio. Two of the smaller shares exceed a busy region's rate of decisions."""
+CROSSING_S = 5.0
+"""A request this soon after the reply to another desk's equal one has crossed that reply."""
+
+
+class DecisionReplier:
+    """One decision or the last few are urgent. A backlog gets a follower's share, or idle air time.
+
+    Its replies go to all `desks` at once, because they usually have an outage in common.
+    """
+
+    def __init__(
+        self,
+        radio: Radio,
+        store: RegionStore,
+        desks: Sequence[int],
+        create_commit: Callable[[], Commit],
+    ) -> None:
+        self._radio = radio
+        self._store = store
+        self._desks = desks
+        self._create_commit = create_commit
+        self._waiting: dict[int, DecisionRequest] = {}
+        self._share_at = -math.inf
+        self._shared: dict[int, tuple[int, float]] = {}
+        """By desk, the `after_sequence` and the time of the last reply to another's backlog."""
+
+    def handle_session(self, peer: int) -> None:
+        self._waiting.pop(peer, None)
+        self._shared.pop(peer, None)
+
+    def receive_request(self, peer: int, request: DecisionRequest, now: float) -> None:
+        shared_sequence, shared_at = self._shared.pop(peer, (0, -math.inf))
+        lag = self._create_commit().sequence - request.after_sequence
+        if request.count == 1 or lag <= MAX_URGENT_DECISION_COUNT:
+            self._send_reply([peer], request, MAX_REPLY_BYTES, Priority.FRESH, now)
+        elif request.after_sequence != shared_sequence or now > shared_at + CROSSING_S:
+            self._waiting[peer] = request
+
+    def poll(self, is_leader: bool, now: float) -> float:
+        """The leader has no share, because its frames would delay the log."""
+        radio = self._radio
+        while self._waiting and (is_leader or now >= self._share_at):
+            peer, request = next(iter(self._waiting.items()))
+            others = [desk for desk in self._desks if desk != peer and radio.has_session(desk)]
+            self._shared = dict.fromkeys(others, (request.after_sequence, now))
+            self._waiting = {
+                desk: item
+                for desk, item in self._waiting.items()
+                if desk != peer and item.after_sequence != request.after_sequence
+            }
+            if is_leader:
+                self._send_reply([peer, *others], request, MAX_REPLY_BYTES, Priority.BACKFILL, now)
+            else:
+                size = self._send_reply(
+                    [peer, *others], request, MAX_SHARE_BYTES, Priority.FRESH, now
+                )
+                fraction = SATURATED_SHARE_FRACTION if radio.is_saturated(now) else SHARE_FRACTION
+                self._share_at = now + size / (fraction * radio.bytes_per_s)
+        return self._share_at if self._waiting else math.inf
+
+    def _send_reply(
+        self,
+        peers: list[int],
+        request: DecisionRequest,
+        max_bytes: int,
+        priority: Priority,
+        now: float,
+    ) -> int:
+        """Return the size of the reply."""
+        after_sequence = request.after_sequence
+        decisions = read_encoded_decisions(self._store, after_sequence, request.count, max_bytes)
+        payload = encode_message(DecisionReply(after_sequence, self._create_commit(), *decisions))
+        if len(payload) <= MAX_MESSAGE_BYTES:
+            self._radio.multicast(peers, payload, priority, now, reliable=True)
+        return len(payload)

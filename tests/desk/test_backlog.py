@@ -1,0 +1,83 @@
+"""A desk that returns from an outage gets the newest decision first, and its backlog ends."""
+
+from types import SimpleNamespace
+
+import pytest
+
+from gammamesh.desk.link.station import PREVIEW_AFTER_S
+from gammamesh.model.decision import Reason
+from gammamesh.protocol.codec.decision_codec import encode_decision
+from gammamesh.protocol.codec.desk_messages import OVERHEARD_PREFIX
+from gammamesh.protocol.link.port import Priority
+from tests.desk.test_link import DESK, Cluster
+
+
+def create_backlog(decision_count, loss_fraction=0.0):
+    """Return a cluster whose desk lacks that many decisions, the last of which is an alarm."""
+    cluster = Cluster(loss_fraction)
+    cluster.run_for(15)
+    for _ in range(decision_count - 1):
+        cluster.history.append_decision()
+    cluster.history.append_decision(cited_s=(1, 2))
+    return cluster
+
+
+def run_busy(cluster, duration_s):
+    """Run while other urgent traffic takes all the air time that the replicas leave."""
+    for _ in range(5 * duration_s):
+        for replica in cluster.replicas:
+            if not replica.radio.get_transmitter_backlog_bytes(DESK, Priority.FRESH):
+                filler = OVERHEARD_PREFIX + bytes(100)
+                replica.radio.send(DESK, filler, Priority.FRESH, cluster.network.now)
+                cluster.network.host.wake(replica, cluster.network.now)
+        cluster.run_for(0.2)
+
+
+@pytest.mark.parametrize("loss_fraction", [0.0, 0.1])
+def test_the_newest_alarm_overtakes_a_backlog_on_busy_radios(loss_fraction):
+    cluster = create_backlog(3000, loss_fraction)
+    run_busy(cluster, 20)
+    assert cluster.previews == cluster.history.decisions[-1:]
+    cluster.publish_alarm()
+    run_busy(cluster, 10)
+    assert cluster.previews == cluster.history.decisions[-2:]
+    status = cluster.get_status()
+    assert (status.reason, status.alarm_sequence) == (Reason.CATCHING_UP, 3002)
+    assert cluster.decisions == cluster.history.decisions[: len(cluster.decisions)]
+
+
+@pytest.mark.parametrize("loss_fraction", [0.0, 0.1])
+def test_a_backlog_ends_on_busy_radios(loss_fraction):
+    """A busy region decides at 28 B/s, so a slower fetch would never end."""
+    cluster = create_backlog(300, loss_fraction)
+    byte_count = sum(len(encode_decision(item)) for item in cluster.history.decisions)
+    run_busy(cluster, byte_count // 40)
+    assert cluster.decisions == cluster.history.decisions
+
+
+def test_a_short_gap_is_not_previewed():
+    cluster = create_backlog(3)
+    cluster.run_for(2 * PREVIEW_AFTER_S)
+    assert (cluster.decisions, cluster.previews) == (cluster.history.decisions, [])
+
+
+def test_two_desks_share_one_copy_of_a_backlog():
+    byte_counts = []
+    for desk_count in 1, 2:
+        cluster, decisions = Cluster(desk_count=desk_count), []
+        if desk_count == 2:
+            listener = SimpleNamespace(
+                handle_decision=lambda decision, *_, held=decisions: held.append(decision),
+                handle_preview=lambda *_: None,
+                handle_witness=lambda *_: None,
+                read_decision=cluster.read_decision,
+            )
+            cluster.add_link(1, 0, {}, listener)
+        cluster.run_for(15)
+        for _ in range(1000):
+            cluster.history.append_decision()
+        while len(cluster.decisions) < 1001 or (desk_count == 2 and len(decisions) < 1001):
+            cluster.run_for(1)
+            assert cluster.network.now < 300
+        byte_counts.append(sum(item.radio.get_sent_bytes(DESK) for item in cluster.replicas))
+    assert byte_counts[1] < 1.4 * byte_counts[0]
