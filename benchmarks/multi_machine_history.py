@@ -28,7 +28,7 @@ from benchmarks.workload import Load
 from gammamesh.desk.credentials import load_credentials
 from gammamesh.evaluation.chaos.readers import Recording
 from gammamesh.evaluation.chaos.run import DRAIN_S
-from gammamesh.evaluation.history.collection import build_manifest, collect_files
+from gammamesh.evaluation.history.collection import add_disturbances, build_manifest, collect_files
 from gammamesh.evaluation.history.events import Fault, Manifest, Recovery
 from gammamesh.evaluation.history.files import EventWriter, write_truth
 from gammamesh.evaluation.workers import start_workers
@@ -76,10 +76,12 @@ def record_readers(
     load, history = read_json(directory / "load.json", Load), directory / "history"
     records = read_json(directory / "processes.json", list[ProcessRecord])
     plan = read_process_plan(directory / "plan", records[0].name)
-    world = World(read_site(directory / "site.csv"), load.scenario)
+    site = read_site(directory / "site.csv")
+    world = World(site, load.scenario)
     target_cps = plan.config.detection.target_strength_cps
     manifest = build_manifest(plan.desk, load.scenario, world, target_cps)
-    manifest.clock_error_s, manifest.traffic = CLOCK_ERROR_S, load.traffic
+    manifest.clock_error_s = CLOCK_ERROR_S
+    add_disturbances(manifest, site, load.scenario, load.traffic)
     write_truth(history, manifest, [])  # `add-faults` joins the detector hosts' counts.
     clock = SiteClock(1.0, manifest.start_s, start_unix_s)
     ControlDirectory(history).write_clock(clock)

@@ -164,7 +164,7 @@ def match_sources(
             limit_m = compute_match_distance(reported["radius_m"])
             if error_m <= min(limit_m, local.measure_distance(position_m, time_s)):
                 matches[index].append((decision, reported))
-            elif local.can_cause_incident(position_m, time_s):
+            elif local.measure_distance(position_m, reported["last_s"]) <= limit_m:
                 beside_traffic.add(reported["incident"])
             else:
                 unexplained.add(reported["incident"])
@@ -208,7 +208,7 @@ def score_decisions(
 ) -> dict:
     """Return delays and accuracy, and in `errors` every wrong answer.
 
-    The `working-port` campaign judges the incidents beside `traffic`, so they are only counted.
+    An incident on a route of `traffic` describes a true source, so it is only counted.
     """
     matches, beside_traffic, unexplained = match_sources(decisions, scenario.sources, traffic)
     errors = list_log_errors(decisions, counts)

@@ -8,13 +8,12 @@ from msgspec.structs import replace
 
 from gammamesh.evaluation.composed.fixed_physics import convert_events
 from gammamesh.evaluation.composed.threats import (
-    GHOST_REACH_M,
     LEAD_S,
     LINGER_S,
     NEIGHBOR_CPS,
     STACK_DISTANCE_M,
 )
-from gammamesh.model.site import Site
+from gammamesh.model.site import Bounds, Site
 from gammamesh.simulator.composed.composer import Composer
 from gammamesh.simulator.composed.events import Gap, Point
 from gammamesh.simulator.composed.working_port import Port
@@ -45,11 +44,17 @@ class Traffic(Struct, frozen=True):
         passages = self._list_passages(position_m, time_s - LINGER_S, time_s)
         return min((distance_m for _, distance_m in passages), default=math.inf)
 
-    def can_cause_incident(self, position_m: Point, time_s: float) -> bool:
-        """Return whether a source is within `GHOST_REACH_M`, or a stack there has left."""
-        return self.measure_distance(position_m, time_s) <= GHOST_REACH_M or any(
-            stack.end_s is not None and stack.end_s <= time_s
-            for stack in self._list_stacks(position_m)
+    def has_stack_arrived(self, bounds_m: Bounds, time_s: float) -> bool:
+        """Return whether a stack has arrived in or beside `bounds_m` by `time_s`."""
+        west, south, east, north = bounds_m
+        return any(
+            stack.start_s <= time_s
+            and math.hypot(
+                max(west - stack.x_m, 0, stack.x_m - east),
+                max(south - stack.y_m, 0, stack.y_m - north),
+            )
+            <= stack.radius_m + STACK_DISTANCE_M
+            for stack in self.stacks
         )
 
     def is_near(self, source: SourceTruth, detectors: set[int], last_s: float) -> bool:

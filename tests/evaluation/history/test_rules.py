@@ -10,12 +10,16 @@ from msgspec import structs
 
 from gammamesh.evaluation.history import events, files
 from gammamesh.evaluation.history.checker import check_history
+from gammamesh.evaluation.history.collection import add_disturbances
 from gammamesh.evaluation.history.report import Report
 from gammamesh.evaluation.history.scoring import find_detectable_time
 from gammamesh.evaluation.history.tables import NEVER, unpack_keys
 from gammamesh.evaluation.history.views import list_events
 from gammamesh.evaluation.traffic import Traffic
 from gammamesh.model.errors import InputError
+from gammamesh.simulator.ground_truth.layouts import generate_site
+from gammamesh.simulator.ground_truth.scenario import Obstruction, Scenario, Shower, SourceTruth
+from gammamesh.simulator.ground_truth.world import World
 from tests.evaluation.history.simulated import SimulatedRun
 
 
@@ -330,11 +334,106 @@ def test_percentile_fails_only_beyond_chance(late_count, expected_count):
     assert report.list_wrong_answers() == []
 
 
-@pytest.mark.parametrize(("offset_m", "is_false_alarm"), [(0, False), (290, False), (400, True)])
-def test_incident_is_no_false_alarm_only_beside_traffic(correct_history, offset_m, is_false_alarm):
-    history = copy.deepcopy(correct_history)
+def remove_source(history):
     (source,) = history.manifest.sources
     history.manifest.sources, history.manifest.excess_cps = [], []
+    return source
+
+
+@pytest.mark.parametrize(("offset_m", "is_false_alarm"), [(0, False), (100, True), (400, True)])
+def test_incident_is_no_false_alarm_only_on_the_traffic(correct_history, offset_m, is_false_alarm):
+    history = copy.deepcopy(correct_history)
+    source = remove_source(history)
     history.manifest.traffic = Traffic((structs.replace(source, x_m=source.x_m + offset_m),))
-    rules = {violation.rule for violation in check_history(history).violations}
-    assert rules == ({"P5 false alarm"} if is_false_alarm else set())
+    assert list_rules(history) == ({"P5 false alarm"} if is_false_alarm else set())
+
+
+def test_incident_at_a_departed_stack_is_a_false_alarm(correct_history):
+    history = copy.deepcopy(correct_history)
+    source = remove_source(history)
+    stack = Obstruction(x_m=source.x_m, y_m=source.y_m, start_s=0, end_s=source.start_s)
+    history.manifest.traffic = Traffic(stacks=(stack,))
+    assert list_rules(history) == {"P5 false alarm"}
+
+
+def add_passing_vehicle(history):
+    """Its route crosses the source's first reported position."""
+    reported, start_s = get_first_alarm(history).sources[0], history.manifest.sources[0].start_s
+    vehicle = SourceTruth(
+        x_m=reported.x_m - 100,
+        y_m=reported.y_m,
+        strength_cps=50,
+        start_s=start_s - 20,
+        end_s=start_s,
+        velocity_m_s=(10, 0),
+    )
+    history.manifest.traffic = Traffic((vehicle,))
+
+
+def test_source_on_a_road_keeps_its_own_incident(correct_history):
+    history = copy.deepcopy(correct_history)
+    expected = check_history(history)
+    add_passing_vehicle(history)
+    report = check_history(history)
+    assert (report.violations, report.samples) == ([], expected.samples)
+
+
+@pytest.mark.parametrize(
+    ("mutate", "rule"),
+    [
+        (remove_incidents, "P1 detectable source has no incident"),
+        (remove_incidents, "P4 strong source never raises an alarm"),
+        (move_incident, "P2 wrong location"),
+        (split_incident, "one source has several incidents"),
+    ],
+)
+def test_rule_holds_beside_traffic(correct_history, mutate, rule):
+    history = copy.deepcopy(correct_history)
+    add_passing_vehicle(history)
+    mutate(history)
+    assert rule in list_rules(history)
+
+
+@pytest.mark.parametrize(
+    ("offset_m", "start_s", "is_lasting", "is_violation"),
+    [(0, 0, True, False), (0, 0, False, True), (1000, 0, True, True), (0, 10**6, True, True)],
+    ids=["yard", "brief fall", "distant stack", "later stack"],
+)
+def test_only_a_yard_explains_a_fall_of_coverage(
+    correct_history, offset_m, start_s, is_lasting, is_violation
+):
+    history = copy.deepcopy(correct_history)
+    (source,) = history.manifest.sources
+    stack = Obstruction(x_m=source.x_m + offset_m, y_m=source.y_m, start_s=start_s)
+    history.manifest.traffic = Traffic(stacks=(stack,))
+    reads = sorted(list_events(history, events.StatusRead), key=lambda read: read.start_s)
+    for index, read in enumerate(reads[-30:]):
+        is_low = index >= 10 and (is_lasting or index < 20)
+        read.statuses[0].verdict = "clear"
+        read.statuses[0].covered_fraction = 0.1 if is_low else 0.9
+    assert ("P4 clear after losing coverage" in list_rules(history)) == is_violation
+
+
+@pytest.mark.parametrize("disturbance", ["rain", "hotspot"])
+@pytest.mark.parametrize(("strength_cps", "is_detectable"), [(0, False), (100, True)])
+def test_rain_and_traffic_are_not_taken_for_a_source(
+    correct_history, disturbance, strength_cps, is_detectable
+):
+    manifest, stamps = copy.deepcopy(correct_history.manifest), correct_history.stamps
+    (source,), site = manifest.sources, generate_site("grid", len(manifest.detector_ids), 0)
+    scenario, traffic = Scenario(), Traffic()
+    if disturbance == "rain":
+        shower = Shower(x_m=0, y_m=0, start_s=source.start_s - 300, peak_fraction=0.5)
+        scenario = Scenario(showers=(shower,))
+    else:
+        traffic = Traffic((structs.replace(source, x_m=source.x_m + 90, strength_cps=300),))
+    manifest.background_cps = World(site, Scenario()).compute_rates(0, 60).mean(axis=0).tolist()
+    detectors, times_s = unpack_keys(stamps.keys)
+    world = World(site, traffic.extend_scenario(scenario))
+    counts = world.draw_counts(0, times_s.max() + 1)[times_s, detectors]
+    excess_cps = np.array([manifest.excess_cps[0].get(index, 0) for index in detectors])
+    counts = counts + np.random.default_rng(0).poisson(excess_cps * strength_cps / 20)
+    stamps = stamps._replace(counts=counts)
+    assert find_detectable_time(manifest, stamps, 0) < math.inf
+    add_disturbances(manifest, site, scenario, traffic)
+    assert (find_detectable_time(manifest, stamps, 0) < math.inf) == is_detectable

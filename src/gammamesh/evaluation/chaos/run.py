@@ -16,7 +16,7 @@ from gammamesh.evaluation.chaos.episodes import EPISODES, Target
 from gammamesh.evaluation.chaos.injector import Injector
 from gammamesh.evaluation.chaos.readers import Recording
 from gammamesh.evaluation.chaos.schedule import CALIBRATION_S, Episode, Schedule, draw_schedule
-from gammamesh.evaluation.history.collection import build_manifest, collect_files
+from gammamesh.evaluation.history.collection import add_disturbances, build_manifest, collect_files
 from gammamesh.evaluation.history.files import EventWriter, write_truth
 from gammamesh.evaluation.traffic import Traffic, draw_traffic
 from gammamesh.evaluation.workers import start_workers
@@ -106,7 +106,7 @@ def run_chaos(directory: Path, options: ChaosOptions, report: Callable[[str], No
         plans = [read_process_plan(cluster.directory / "plan", name) for name in cluster.processes]
         desk_plan = next(plan.desk for plan in plans if plan.desk)
         manifest = build_manifest(desk_plan, scenario, world, config.detection.target_strength_cps)
-        manifest.traffic = traffic
+        add_disturbances(manifest, site, scenario, traffic)
         urls = [record.url for record in cluster.processes.values() if record.url]
         token = cluster.description.viewer_token
         with (

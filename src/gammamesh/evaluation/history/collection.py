@@ -11,11 +11,20 @@ from typing import Any
 import msgspec
 import numpy as np
 
-from gammamesh.evaluation.history.events import Batch, Decision, Manifest, Receipt, Source, Status
+from gammamesh.evaluation.history.events import (
+    DISTURBANCE_INTERVAL_S,
+    Batch,
+    Decision,
+    Manifest,
+    Receipt,
+    Source,
+    Status,
+)
 from gammamesh.evaluation.history.files import write_log, write_stamps
 from gammamesh.evaluation.history.tables import ReplicaLog, Stamps, pack_keys
+from gammamesh.evaluation.traffic import Traffic
 from gammamesh.model.plan import DeskPlan, ProcessPlan
-from gammamesh.model.site import RegionLayout
+from gammamesh.model.site import RegionLayout, Site
 from gammamesh.region.log.received_ranges import ReceivedRangeIndex
 from gammamesh.region.log.store import RegionStore, decode_segment
 from gammamesh.simulator.ground_truth.scenario import Scenario
@@ -60,6 +69,21 @@ def build_manifest(
         start_s=scenario.calibration_s,
         end_s=scenario.duration_s,
     )
+
+
+def add_disturbances(manifest: Manifest, site: Site, scenario: Scenario, traffic: Traffic) -> None:
+    """Record `traffic` in `manifest`, with the rates that it and the rain of `scenario` add."""
+    manifest.traffic = traffic
+    if not (traffic.legs or traffic.stacks or scenario.showers or scenario.rain_series):
+        return
+    world = World(site, traffic.extend_scenario(msgspec.structs.replace(scenario, sources=())))
+    detectors = sorted(set().union(*manifest.excess_cps))
+    rates_cps = [
+        world.compute_rates(first_s, DISTURBANCE_INTERVAL_S)[:, detectors].mean(axis=0)
+        for first_s in range(manifest.start_s, manifest.end_s, DISTURBANCE_INTERVAL_S)
+    ]
+    excess_cps = np.array(rates_cps) - np.take(manifest.background_cps, detectors)
+    manifest.disturbance_cps = dict(zip(detectors, excess_cps.T.round(2).tolist(), strict=True))
 
 
 def convert_status(record: Mapping[str, Any]) -> Status:

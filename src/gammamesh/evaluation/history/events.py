@@ -16,7 +16,7 @@ Recovery = Literal[
 ]
 """A row of the fault table that applies to a fault. `recovery.py` checks each."""
 
-VISIBLE_EXCESS_CPS = 1.0
+DISTURBANCE_INTERVAL_S = 10
 
 CellClass = Literal["blind", "slow", "covered"]
 
@@ -26,7 +26,8 @@ class Manifest(Struct, kw_only=True):
 
     Detectors count from `start_s` until `end_s`. `clock_error_s` bounds the disagreement between
     the clocks of the recorders. `excess_cps[i]` maps each detector that `sources[i]` reaches to the
-    true rate that it adds to `background_cps`. `traffic` adds further counts.
+    true rate that it adds to `background_cps`. `disturbance_cps` maps those detectors to the true
+    rate that rain and `traffic` add, in each `DISTURBANCE_INTERVAL_S` from `start_s` on.
     """
 
     version: int = FORMAT_VERSION
@@ -43,6 +44,7 @@ class Manifest(Struct, kw_only=True):
     end_s: int
     clock_error_s: float = 0.0
     traffic: Traffic = Traffic()
+    disturbance_cps: dict[int, list[float]] = {}
 
     def find_region(self, x_m: float, y_m: float) -> int:
         return next(
@@ -50,12 +52,6 @@ class Manifest(Struct, kw_only=True):
             for region, (west, south, east, north) in enumerate(self.region_bounds_m)
             if west <= x_m <= east and south <= y_m <= north
         )
-
-    def is_in_traffic(self, source_index: int, last_s: float) -> bool:
-        """Return whether `traffic` disturbs the source before `last_s`."""
-        rates_cps = self.excess_cps[source_index]
-        detectors = {index for index in rates_cps if rates_cps[index] >= VISIBLE_EXCESS_CPS}
-        return self.traffic.is_near(self.sources[source_index], detectors, last_s)
 
     def describe_source(self, source_index: int) -> str:
         source = self.sources[source_index]

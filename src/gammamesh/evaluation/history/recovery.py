@@ -1,9 +1,4 @@
-"""The fault table: how soon a region recovers from each kind of fault, as its users see it.
-
-A recovery may take longer than the interval between a region's faults. Each deadline is for one
-fault, so the time that another one takes does not count. The report counts each case that is late
-without that allowance.
-"""
+"""The fault table: how soon a region recovers from each kind of fault, as its users see it."""
 
 import math
 from collections import defaultdict
@@ -36,7 +31,6 @@ HEALTH_LAG_S = 10.0
 GAUGE_LAG_S = 40.0
 """The same for its counters."""
 MAX_PENDING_COUNT = 60_000
-ABSENT_STATES = ("catching_up", "down")
 PERCENTILE = 0.99
 LOST_DETECTOR_FRACTION = 0.25
 """Losing this fraction of a region's detectors must show in its status."""
@@ -85,14 +79,6 @@ class Case(NamedTuple):
         matches = (time_s for time_s, health in self.iterate_healths(after_s) if condition(health))
         return next(matches, math.inf)
 
-    def add_recovery(self, label: str, recovered_s: float, limit_s: float) -> None:
-        """Measure from the fault's end, or from that of a later loss of the majority."""
-        ends_s = [end_s for _, end_s in self.view.outages.unreachable if end_s < recovered_s]
-        delay_s = recovered_s - max([self.fault.end_s, *ends_s])
-        self.add_sample(label, delay_s, limit_s)
-        if delay_s <= limit_s < recovered_s - self.fault.end_s:
-            self.report.counts["late catch-ups and repairs, excused by a later outage"] += 1
-
     def select_stamps(self, start_s: float, end_s: float) -> Stamps:
         """Return the affected detectors' readings of that interval."""
         stamps = self.view.stamps
@@ -134,14 +120,8 @@ def _check_failover(case: Case) -> None:
     if not was_leader or has_overlap(view.outages.unreachable, fault.start_s, fault.start_s + 20):
         return
     delay_s = case.find_confirmation(fault.start_s) - fault.start_s
-    absent_ranks = {rank for rank, state in enumerate(states) if state in ABSENT_STATES}
     limit_s = FAILOVER_DEADLINE_S + DESK_PATH_S
-    if 2 * len(absent_ranks.union(ranks)) < len(states):
-        case.add_sample("confirmed by a new leader", delay_s, limit_s, PERCENTILE)
-    else:
-        case.add_sample("confirmed after a peer's catch-up", delay_s, CATCH_UP_DEADLINE_S)
-        if limit_s < delay_s <= CATCH_UP_DEADLINE_S:
-            case.report.counts["late failovers, excused by a peer's catch-up"] += 1
+    case.add_sample("confirmed by a new leader", delay_s, limit_s, PERCENTILE)
 
 
 def _check_catch_up(case: Case) -> None:
@@ -155,13 +135,13 @@ def _check_catch_up(case: Case) -> None:
             return not health.missing_archive_counts[rank]
 
         serving_s = case.find_health(end_s, is_serving)
-        case.add_recovery("caught up", serving_s, CATCH_UP_DEADLINE_S)
+        case.add_sample("caught up", serving_s - end_s, CATCH_UP_DEADLINE_S)
         shown_s = case.find_health(end_s, lambda health: not is_repaired(health))
         if shown_s < serving_s + 2 * HEALTH_LAG_S:
             limit_s = REPAIR_ALLOWANCE_S + end_s - first_s
             repaired_s = case.find_health(shown_s, is_repaired)
             if repaired_s < math.inf or case.view.healths[-1][0].start_s > end_s + limit_s:
-                case.add_recovery("archive repaired", repaired_s, limit_s)
+                case.add_sample("archive repaired", repaired_s - end_s, limit_s)
             else:
                 case.report.counts["archive repairs shown, and unfinished at the end"] += 1
 
@@ -181,15 +161,10 @@ def _check_reroute(case: Case) -> None:
     stamps = case.select_stamps(fault.start_s, math.inf)
     detectors, ack_times_s = unpack_keys(stamps.keys)[0], stamps.compute_ack_times()
     before = [status for read, status in case.view.statuses if read.end_s < fault.start_s]
-    start_s = fault.start_s
-    if before and before[-1].reason == "no_quorum":
-        start_s = min(case.find_confirmation(start_s), start_s + CATCH_UP_DEADLINE_S)
     for detector in case.addresses:
-        delay_s = ack_times_s[detectors == detector].min(initial=math.inf) - start_s
+        delay_s = ack_times_s[detectors == detector].min(initial=math.inf) - fault.start_s
         limit_s = REROUTE_DEADLINE_S + ACK_PATH_S
         case.add_sample("survivor acknowledged again", delay_s, limit_s, PERCENTILE)
-        if delay_s <= limit_s < delay_s + start_s - fault.start_s:
-            case.report.counts["late acknowledgements, excused by an earlier outage"] += 1
     during = [seen for seen in case.view.statuses if seen.read.end_s < fault.end_s]
     is_large = len(fault.stopped) >= LOST_DETECTOR_FRACTION * len(fault.stopped + fault.affected)
     if is_large and before and fault.end_s - fault.start_s > 2 * REROUTE_DEADLINE_S:

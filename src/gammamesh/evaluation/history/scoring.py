@@ -7,7 +7,7 @@ import math
 
 import numpy as np
 
-from gammamesh.evaluation.history.events import Decision, Manifest, Status
+from gammamesh.evaluation.history.events import DISTURBANCE_INTERVAL_S, Decision, Manifest, Status
 from gammamesh.evaluation.history.ordering import STATUS_LIFETIME_S
 from gammamesh.evaluation.history.report import Report
 from gammamesh.evaluation.history.tables import Stamps, unpack_keys
@@ -18,7 +18,7 @@ DETECTABLE_SIGMAS = 10.0
 """About 50 nats, over twice the alarm threshold of a city."""
 BACKGROUND_ERROR_FRACTION = 0.02
 INTERFERENCE_ERROR_FRACTION = 0.25
-"""The error with which an engine is assumed to know the excess of the other sources."""
+"""The error with which an engine is assumed to know the excess of other sources and rain."""
 SCORING_ALLOWANCE_S = 5.0
 """From an acknowledgement until a majority confirms a verdict that accounts for the reading."""
 
@@ -27,8 +27,8 @@ def find_detectable_time(manifest: Manifest, stamps: Stamps, source_index: int) 
     """Return when the acknowledged `stamps` first showed the source plainly, or infinity.
 
     Over the acknowledged readings of the source's seconds, detector i has the observed excess e_i,
-    the source's expected excess s_i, the background b_i and the other sources' excess o_i, all in
-    counts. The significance is that of the matched filter,
+    the source's expected excess s_i, the background b_i and the excess o_i of other sources, rain
+    and traffic, all in counts. The significance is that of the matched filter,
 
         z = sum(s_i e_i / v_i) / sqrt(sum(s_i^2 / v_i)),
         v_i = b_i + o_i + (BACKGROUND_ERROR_FRACTION b_i)^2 + (INTERFERENCE_ERROR_FRACTION o_i)^2.
@@ -46,6 +46,10 @@ def find_detectable_time(manifest: Manifest, stamps: Stamps, source_index: int) 
         return math.inf
     detectors, times_s, counts = detectors[is_used], times_s[is_used], stamps.counts[is_used]
     interference = np.zeros(len(counts))
+    intervals = (times_s - manifest.start_s) // DISTURBANCE_INTERVAL_S
+    for detector in manifest.disturbance_cps.keys() & set(detectors.tolist()):
+        is_own, disturbance_cps = detectors == detector, manifest.disturbance_cps[detector]
+        interference[is_own] = np.take(disturbance_cps, intervals[is_own], mode="clip")
     for index, other in enumerate(manifest.sources):
         is_present = (times_s >= other.start_s) & (times_s < _get_end(other))
         interference += (index != source_index) * is_present * rates_cps[index, detectors]
@@ -74,7 +78,7 @@ def check_scored(
     """`view` is the source's region. Its first incident reached a desk at `alarm_s`, or never."""
     source, name = manifest.sources[source_index], manifest.describe_source(source_index)
     detectable_s = find_detectable_time(manifest, view.stamps, source_index)
-    if detectable_s == math.inf or manifest.is_in_traffic(source_index, detectable_s):
+    if detectable_s == math.inf:
         return
     name += f", detectable in the readings acknowledged by {detectable_s:.0f} s"
     report.counts["sources detectable in acknowledged readings"] += 1

@@ -48,7 +48,7 @@ Match = tuple[Decision, Source]
 def check_verdicts(history: History, views: list[RegionView], report: Report) -> None:
     for view in views:
         _check_outages(view, report)
-        _check_coverage(view, report)
+        _check_coverage(history.manifest, view, report)
         check_explanations(history.manifest, view, report)
     matches = _match_incidents(history, report)
     _check_takeovers(history.manifest, matches, report)
@@ -79,46 +79,59 @@ def _check_outages(view: RegionView, report: Report) -> None:
             report.add_violation("P4 evidence age understated", f"{evidence}; age {age_s}")
 
 
-def _check_coverage(view: RegionView, report: Report) -> None:
-    """Histories have no rain, so a fall of the covered area is a loss, and must end `clear`."""
-    earlier_fraction = 0.0
-    for seen in view.statuses:
-        if seen.status.verdict == "clear":
-            if seen.status.covered_fraction < KEPT_COVERAGE_FRACTION * earlier_fraction:
-                evidence = (
-                    f"{seen}; {seen.status.covered_fraction} after {earlier_fraction} covered"
-                )
-                report.add_violation("P4 clear after losing coverage", evidence)
-                return
-            earlier_fraction = max(earlier_fraction, seen.status.covered_fraction)
+def _check_coverage(manifest: Manifest, view: RegionView, report: Report) -> None:
+    """A loss of covered area must end `clear`.
+
+    A learned yard is no loss: its cells become slow after a stack has been seen, and stay so.
+    """
+    earlier_fraction, bounds_m = 0.0, manifest.region_bounds_m[view.region]
+    for index, seen in enumerate(view.statuses):
+        if seen.status.verdict != "clear":
+            continue
+        fraction = seen.status.covered_fraction
+        if fraction >= KEPT_COVERAGE_FRACTION * earlier_fraction:
+            earlier_fraction = max(earlier_fraction, fraction)
+            continue
+        later_fraction = max(later.status.covered_fraction for later in view.statuses[index:])
+        is_lasting = fraction >= KEPT_COVERAGE_FRACTION * later_fraction
+        if not (is_lasting and manifest.traffic.has_stack_arrived(bounds_m, seen.read.end_s)):
+            evidence = f"{seen}; {fraction} after {earlier_fraction} covered"
+            report.add_violation("P4 clear after losing coverage", evidence)
+            return
+        report.counts["lasting falls of coverage beside a stack"] += 1
+        earlier_fraction = fraction
 
 
 def _match_incidents(history: History, report: Report) -> list[list[Match]]:
     """Return each true source's reports. An incident that never matches one is a false alarm.
 
-    The `working-port` campaign judges the incidents of the traffic, so they are only counted.
+    The hotspots, cargo and patients of the traffic are true sources too, and its stacks are not.
     """
     truths, traffic = history.manifest.sources, history.manifest.traffic
-    matches: list[list[Match]] = [[] for _ in truths]
+    candidates: list[tuple[Match, int, float, float]] = []
     unmatched: list[tuple[Decision, Source, float]] = []
-    beside_traffic: set[str] = set()
+    traffic_incidents: set[str] = set()
     for decision in list_events(history, Decision):
         for source in decision.sources:
             position_m = source.x_m, source.y_m
             index, error_m = find_nearest_source(position_m, decision.time_s, truths)
+            route_error_m = traffic.measure_distance(position_m, source.last_s)
             limit_m = compute_match_distance(source.radius_m)
-            if error_m <= min(limit_m, traffic.measure_distance(position_m, decision.time_s)):
-                matches[index].append((decision, source))
-            elif source.incident in beside_traffic or traffic.can_cause_incident(
-                position_m, decision.time_s
-            ):
-                beside_traffic.add(source.incident)
+            if error_m <= limit_m:
+                candidates.append(((decision, source), index, error_m, route_error_m))
+            elif route_error_m <= limit_m:
+                traffic_incidents.add(source.incident)
             else:
-                unmatched.append((decision, source, error_m))
-    if beside_traffic:
-        report.counts["incidents of the traffic, or beside it"] = len(beside_traffic)
-    matched = {source.incident for pairs in matches for _, source in pairs}
-    reported = set(beside_traffic)
+                unmatched.append((decision, source, min(error_m, route_error_m)))
+    matches: list[list[Match]] = [[] for _ in truths]
+    for (decision, source), index, error_m, route_error_m in candidates:
+        # A source on a road is near every vehicle's route, so the route alone does not decide.
+        if source.incident not in traffic_incidents or error_m <= route_error_m:
+            matches[index].append((decision, source))
+    if traffic_incidents:
+        report.counts["incidents of the traffic"] = len(traffic_incidents)
+    matched = traffic_incidents | {source.incident for pairs in matches for _, source in pairs}
+    reported: set[str] = set()
     for decision, source, error_m in unmatched:
         evidence = (
             f"decision {decision.region}/{decision.sequence} at {decision.time_s} s puts "
@@ -139,11 +152,7 @@ def _check_takeovers(manifest: Manifest, matches: list[list[Match]], report: Rep
         shared = incidents[pair[0]] & incidents[pair[1]]
         first, second = (manifest.sources[index] for index in pair)
         distance_m = math.dist((first.x_m, first.y_m), (second.x_m, second.y_m))
-        if (
-            shared
-            and distance_m > 2 * MAX_MATCH_DISTANCE_M
-            and not all(manifest.is_in_traffic(index, manifest.end_s) for index in pair)
-        ):
+        if shared and distance_m > 2 * MAX_MATCH_DISTANCE_M:
             names = " and ".join(map(manifest.describe_source, pair))
             report.add_violation("one incident has several sources", f"{sorted(shared)}: {names}")
 
@@ -185,10 +194,7 @@ def _check_source(
         or _has_detector_fault(history, view.region, truth.start_s, deadline_s)
     )
     delay_s = arrival_s - truth.start_s
-    is_in_traffic = manifest.is_in_traffic(source_index, deadline_s)
-    if is_in_traffic:
-        report.add_sample("time to alarm beside traffic (s)", delay_s, name)
-    elif not is_covered or not is_served:
+    if not is_covered or not is_served:
         kind = "after an outage" if is_covered else "outside covered cells"
         report.add_sample(f"time to alarm {kind} (s)", delay_s, name)
     elif is_strong:
@@ -199,18 +205,16 @@ def _check_source(
     if is_served and matches and not has_overlap(view.outages.unreachable, scored_s, arrival_s):
         label, transport_s = "P4 transport of the first alarm (s)", arrival_s - scored_s - 1
         report.add_sample(label, transport_s, name, TRANSPORT_DEADLINE_S, ALARM_PROBABILITY)
-    if is_covered and is_strong and not matches and not is_in_traffic:
+    if is_covered and is_strong and not matches:
         report.add_violation("P4 strong source never raises an alarm", name)
     if truth.strength_cps >= manifest.target_strength_cps:
         allowance_s = (
-            ALARM_DEADLINE_S
-            if is_covered and is_strong and not is_in_traffic
-            else CLEAR_DEADLINES_S[onset_class]
+            ALARM_DEADLINE_S if is_covered and is_strong else CLEAR_DEADLINES_S[onset_class]
         )
         _check_clear(view, truth, allowance_s, surveys, name, report)
     merged = {source.incident for _, source in matches if source.merged_into}
     incidents = {source.incident for _, source in matches} - merged
-    if len(incidents) > 1 and not manifest.is_in_traffic(source_index, manifest.end_s):
+    if len(incidents) > 1:
         report.add_violation("one source has several incidents", f"{name}: {sorted(incidents)}")
 
 
