@@ -2,13 +2,14 @@
 
 import os
 from collections.abc import Callable, Iterator
+from itertools import chain
 from typing import Annotated, TypeVar
 
 import typer
 from rich.console import Console
 from rich.progress import Progress
 
-from gammamesh.evaluation.simulation.campaign import SeedResult, run_seed
+from gammamesh.evaluation.simulation.campaign import SeedResult, run_placements
 from gammamesh.evaluation.simulation.measurements import Samples
 from gammamesh.evaluation.simulation.scenarios import SCENARIOS, summarize_trials
 from gammamesh.evaluation.workers import start_workers
@@ -46,7 +47,7 @@ def run_command(
         print_table(scenario, list(map_seeds(SCENARIOS[scenario], seed_range, workers)))
         return
     results = []
-    for result in map_seeds(run_seed, seed_range, workers):
+    for result in chain.from_iterable(map_seeds(run_placements, seed_range, workers)):
         if seed is not None:
             print(*result.events, f"frame digest {result.digest:08x}", sep="\n")
         print_failure(result)
@@ -77,9 +78,9 @@ def map_seeds(run: Callable[[int], T], seeds: range, worker_count: int | None) -
 def print_table(scenario: str, trials: list[Samples]) -> None:
     summary = summarize_trials(trials)
     columns = list(next(iter(summary.values())))
-    print(f"{f'{scenario}, {len(trials)} trials':34}", *(f"{name:>9}" for name in columns))
+    print(f"{f'{scenario}, {len(trials)} trials':38}", *(f"{name:>9}" for name in columns))
     for name, row in summary.items():
-        print(f"{name:34} {row['count']:9}", *(f"{row[column]:9.2f}" for column in columns[1:]))
+        print(f"{name:38} {row['count']:9}", *(f"{row[column]:9.2f}" for column in columns[1:]))
 
 
 def print_failure(result: SeedResult) -> None:
@@ -91,9 +92,7 @@ def print_failure(result: SeedResult) -> None:
 def print_summary(results: list[SeedResult]) -> None:
     recovery_times_s = sorted(r.recovery_s for r in results if r.recovery_s is not None)
     simulated_h = sum(result.simulated_s for result in results) / 3600
-    print(
-        f"{len(recovery_times_s)} of {len(results)} seeds passed in {simulated_h:.1f} simulated h"
-    )
+    print(f"{len(recovery_times_s)} of {len(results)} runs passed in {simulated_h:.1f} simulated h")
     if recovery_times_s:
         median_s = recovery_times_s[len(recovery_times_s) // 2]
         print(f"recovery: median {median_s:.0f} s, maximum {recovery_times_s[-1]:.0f} s")

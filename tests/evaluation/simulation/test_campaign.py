@@ -11,7 +11,7 @@ from gammamesh.consensus.limits import SizeLimits
 from gammamesh.consensus.node import RaftNode
 from gammamesh.consensus.peers import Outbox
 from gammamesh.desk.link import status as link_status
-from gammamesh.evaluation.simulation.campaign import run_seed
+from gammamesh.evaluation.simulation.campaign import run_placements, run_seed
 from gammamesh.evaluation.simulation.cluster import Cluster
 from gammamesh.evaluation.simulation.records import InvariantError, RegionRecord
 from gammamesh.evaluation.simulation.site import SiteSpec
@@ -38,14 +38,16 @@ def run_simulate(*arguments: str, hash_seed: int = 0) -> subprocess.CompletedPro
 
 @pytest.mark.parametrize("seed", range(8))
 def test_cluster_keeps_its_promises_under_random_faults(seed):
-    result = run_seed(seed, can_replace=False, can_omit=False, can_charge=False)
-    assert result.failure is None, "\n".join(result.events)
+    for result in run_placements(seed, can_replace=False, can_omit=False, can_charge=False):
+        assert result.failure is None, "\n".join(result.events)
 
 
 @pytest.mark.parametrize("seed", [1437, 12888])
 def test_a_halo_is_published_across_a_log_gap(seed):
-    result = run_seed(seed, can_delay=False, can_replace=False, can_omit=False, can_charge=False)
-    assert result.failure is None, result.failure
+    for result in run_placements(
+        seed, can_delay=False, can_replace=False, can_omit=False, can_charge=False
+    ):
+        assert result.failure is None, result.failure
 
 
 REGRESSION_SEEDS = {
@@ -89,38 +91,40 @@ REGRESSION_SEEDS = {
 
 @pytest.mark.parametrize("seed", [seed for seeds in REGRESSION_SEEDS.values() for seed in seeds])
 def test_a_seed_that_once_failed_keeps_the_promises(seed):
-    result = run_seed(seed, can_delay=False, can_replace=False, can_omit=False, can_charge=False)
-    assert result.failure is None, result.failure
+    for result in run_placements(
+        seed, can_delay=False, can_replace=False, can_omit=False, can_charge=False
+    ):
+        assert result.failure is None, result.failure
 
 
 @pytest.mark.parametrize("seed", [1180022, 1180024, 1180214])
 def test_delayed_beacons_do_not_shift_the_stamps(seed):
-    result = run_seed(seed, can_omit=False, can_charge=False)
-    assert any("delay frames" in event for event in result.events)
-    assert result.failure is None, result.failure
+    for result in run_placements(seed, can_omit=False, can_charge=False):
+        assert any("delay frames" in event for event in result.events)
+        assert result.failure is None, result.failure
 
 
 def test_a_delayed_acknowledgement_may_arrive_after_a_resume():
-    result = run_seed(1182977, can_omit=False, can_charge=False)
-    assert result.failure is None, result.failure
+    for result in run_placements(1182977, can_omit=False, can_charge=False):
+        assert result.failure is None, result.failure
 
 
 @pytest.mark.parametrize("seed", [2006390, 2006859], ids=["damaged key", "void entries"])
 def test_a_region_recovers_from_disk_faults_that_once_blocked_it(seed):
-    result = run_seed(seed, can_omit=False, can_charge=False)
-    assert result.failure is None, result.failure
+    for result in run_placements(seed, can_omit=False, can_charge=False):
+        assert result.failure is None, result.failure
 
 
 def test_a_source_on_a_low_background_alarms_after_full_disks():
-    result = run_seed(2002594, can_replace=False, can_omit=False, can_charge=False)
-    assert result.failure is None, result.failure
+    for result in run_placements(2002594, can_replace=False, can_omit=False, can_charge=False):
+        assert result.failure is None, result.failure
 
 
 @pytest.mark.parametrize("seed", [3100015, 3100069, 3100122, 3100204])
 def test_a_node_replacement_never_forks_the_log(seed):
-    result = run_seed(seed, can_omit=False, can_charge=False)
-    assert any("replace node" in event for event in result.events)
-    assert result.failure is None, result.failure
+    for result in run_placements(seed, can_omit=False, can_charge=False):
+        assert any("replace node" in event for event in result.events)
+        assert result.failure is None, result.failure
 
 
 def test_a_follower_that_lags_at_a_checkpoint_gets_entries_and_no_snapshot():
@@ -211,6 +215,6 @@ def test_status_without_a_quorum_is_caught(monkeypatch):
 
 @pytest.mark.parametrize("seed", [3110000, 3110001, 3110002])
 def test_a_seed_with_missing_seconds_passes(seed):
-    result = run_seed(seed)
-    assert "of the counts are missing" in result.events[1]
-    assert result.failure is None
+    for result in run_placements(seed):
+        assert "of the counts are missing" in result.events[1]
+        assert result.failure is None

@@ -157,15 +157,13 @@ def test_archived_decision_that_the_log_lacks_is_caught(cluster, monkeypatch):
 @pytest.mark.parametrize(
     ("verdict", "sequence", "since_s", "violation"),
     [
-        (Verdict.CLEAR, 1, -1.0, None),
+        (Verdict.CLEAR, 1, -1.0, "P3"),
         (Verdict.CLEAR, 1, 1.0, "P3"),
         (Verdict.CLEAR, 2, -1.0, "P3"),
         (Verdict.ALARM, 1, -1.0, "P3"),
     ],
 )
-def test_a_status_may_rest_on_a_lost_log_only_until_it_expires(
-    verdict, sequence, since_s, violation
-):
+def test_a_status_may_not_rest_on_a_lost_log(verdict, sequence, since_s, violation):
     environment = SimpleNamespace(time_s=0.0, delayed_frame_count=0)
     checker = InvariantChecker([SimpleNamespace(region=0)], environment)
     checker.check_replica(0, AppliedReplica([Entry(1, 1, b"")], 1))
@@ -175,5 +173,5 @@ def test_a_status_may_rest_on_a_lost_log_only_until_it_expires(
     environment.time_s = 2.0
     checker.check_replica(0, AppliedReplica([Entry(1, RESUMED, b"")], RESUMED))
     status = SimpleNamespace(verdict=verdict, sequence=sequence)
-    with pytest.raises(InvariantError, match=violation) if violation else nullcontext():
+    with pytest.raises(InvariantError, match=violation):
         checker.check_confirmed_status(0, status, since_s)

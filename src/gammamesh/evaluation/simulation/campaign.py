@@ -75,7 +75,8 @@ class SeededRun:
     The delay of frames and the replacement of a node have their own random streams, so `can_delay`
     and `can_replace` change no draw of the faults before them. Nor does `can_omit`, with which
     some runs have seconds without a count, or `can_charge`, without which scoring takes no time,
-    no node keeps its disk mark, and none reloads its keys.
+    no node keeps its disk mark, and none reloads its keys. `has_central_nodes` changes only the
+    site's plan.
     """
 
     def __init__(
@@ -85,6 +86,7 @@ class SeededRun:
         can_replace: bool = True,
         can_omit: bool = True,
         can_charge: bool = True,
+        has_central_nodes: bool = False,
     ) -> None:
         self._replacement_random = Random(f"replacement {seed}")
         self._has_replacement = (
@@ -95,10 +97,10 @@ class SeededRun:
         self._bad_clock_addresses: set[int] = set()
         self._random = random = Random(f"faults {seed}")
         spec = random.choices(list(SITE_WEIGHTS), list(SITE_WEIGHTS.values()))[0]
-        if seed % 2:
-            spec = spec._replace(spread_nodes=True)
-        else:  # Nodes share their heads only if they have several.
+        if has_central_nodes:  # Nodes share their heads only if they have several.
             spec = spec._replace(node_link_count=max(spec.node_link_count, 2))
+        else:
+            spec = spec._replace(spread_nodes=True)
         size_limits = random.choice([DEFAULT_SIZE_LIMITS, SMALL_SIZE_LIMITS])
         self.cluster = Cluster(spec, seed, draw_radio_config(random), size_limits)
         self.events = [f"{spec}, {self.cluster.environment.config.radio}, {size_limits}"]
@@ -232,9 +234,10 @@ def run_seed(
     can_replace: bool = True,
     can_omit: bool = True,
     can_charge: bool = True,
+    has_central_nodes: bool = False,
 ) -> SeedResult:
     """Run `seed`. A violated invariant or a crash of the production code is its `failure`."""
-    run = SeededRun(seed, can_delay, can_replace, can_omit, can_charge)
+    run = SeededRun(seed, can_delay, can_replace, can_omit, can_charge, has_central_nodes)
     failure = recovery_s = None
     try:
         recovery_s = run.run()
@@ -252,3 +255,9 @@ def run_seed(
         cluster.checker.discarded_entry_count,
         tuple(run.events),
     )
+
+
+def run_placements(seed: int, **options: bool) -> list[SeedResult]:
+    """Run `seed` with spread nodes and, if it is even, again with central nodes."""
+    placements = (False,) if seed % 2 else (False, True)
+    return [run_seed(seed, **options, has_central_nodes=value) for value in placements]

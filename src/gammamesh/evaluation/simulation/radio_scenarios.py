@@ -15,8 +15,8 @@ from gammamesh.evaluation.simulation.measurements import Samples, start_cluster
 from gammamesh.evaluation.simulation.node_scenarios import compare_alarm_delays
 
 DETECTOR_COUNT = 900
-SETTLING_S = 150
-"""By then the nodes have opened their sessions with the neighbors."""
+SETTLING_S, STARTUP_DURATION_S = 30, 120
+"""The nodes are still opening their sessions with the neighbors during the startup."""
 ROUND_COUNT, ROUND_DURATION_S = 4, 20.25
 OUTAGE_S = 35
 ALARM_TIMEOUT_S, COMMIT_TIMEOUT_S, BACKFILL_TIMEOUT_S = 150, 60, 900
@@ -67,20 +67,30 @@ def measure_load(
 ) -> Samples:
     """Measure the quiet site's bytes. `measure_round` must leave `cluster` unchanged."""
     cluster.run_for(SETTLING_S)
+    earlier_bytes = Counter(cluster.sent_bytes)
+    cluster.run_for(STARTUP_DURATION_S)
+    startup_rates = compute_byte_rates(cluster, earlier_bytes, STARTUP_DURATION_S)
     earlier_bytes, start_s = Counter(cluster.sent_bytes), cluster.time_s
     samples: Samples = defaultdict(list)
     for round_index in range(ROUND_COUNT):
         for name, values in measure_round(cluster, f"{seed} {round_index}").items():
             samples[name] += values
         cluster.run_for(ROUND_DURATION_S)
-    sent_bytes, duration_s = cluster.sent_bytes - earlier_bytes, cluster.time_s - start_s
+    return {
+        **{f"startup_{name}": values for name, values in startup_rates.items()},
+        **compute_byte_rates(cluster, earlier_bytes, cluster.time_s - start_s),
+        **samples,
+    }
+
+
+def compute_byte_rates(cluster: Cluster, earlier_bytes: Counter[int], duration_s: float) -> Samples:
+    sent_bytes = cluster.sent_bytes - earlier_bytes
     node_bytes = [sent_bytes[node.address] for node in itertools.chain(*cluster.nodes)]
     detector_bytes = [sent_bytes[address] for address in cluster.detectors.plans]
     return {
         "busiest_node_bytes_per_s": [max(node_bytes) / duration_s],
         "busiest_detector_bytes_per_s": [max(detector_bytes) / duration_s],
         "bytes_per_reading": [sent_bytes.total() / duration_s / len(detector_bytes)],
-        **samples,
     }
 
 
