@@ -261,6 +261,22 @@ def test_only_a_follower_that_is_nearly_current_gets_a_short_repair_at_once(abse
     assert deliveries == [Delivery.BULK if is_bulk else Delivery.RELIABLE]
 
 
+def assert_snapshot_is_sent_under_twice(group):
+    chunks = [decode_message(payload) for _, _, payload in group.sent]
+    chunk_bytes = sum(len(chunk.data) for chunk in chunks if isinstance(chunk, SnapshotChunk))
+    assert chunk_bytes < 2 * group.snapshot_bytes
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="the paced snapshot takes 127 s")
+def test_snapshot_arrives_within_120_s_despite_lost_chunks():
+    group, _, (follower, _) = start_group()
+    group.run_for(600)
+    group.loss_probability = 0.1
+    group.start(follower, create_empty_state())
+    assert group.run_until(lambda: group.snapshot_count == 1, 120)
+    assert_snapshot_is_sent_under_twice(group)
+
+
 def test_snapshot_resumes_after_lost_chunks():
     durations_s = []
     for seed in range(8):
@@ -270,9 +286,7 @@ def test_snapshot_resumes_after_lost_chunks():
         group.start((group.get_leader().rank + 1) % 3, create_empty_state())
         assert group.run_until(lambda group=group: group.snapshot_count == 1, 150)
         durations_s.append(group.now - start_s)
-        chunks = [decode_message(payload) for _, _, payload in group.sent]
-        chunk_bytes = sum(len(chunk.data) for chunk in chunks if isinstance(chunk, SnapshotChunk))
-        assert chunk_bytes < 2 * group.snapshot_bytes
+        assert_snapshot_is_sent_under_twice(group)
     assert sum(durations_s) / len(durations_s) < 115
 
 

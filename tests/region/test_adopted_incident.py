@@ -7,9 +7,6 @@ from gammamesh.evaluation.simulation.site import SiteSpec
 from gammamesh.model.config.radio import RadioConfig
 from gammamesh.simulator.ground_truth.scenario import SourceTruth
 
-MAX_UNSEEN_S = 48
-"""A moving source ends after this many seconds of readings without it."""
-
 
 def run_outage(seed):
     """Return the cluster and the region's decisions, 25 s after the source has left."""
@@ -37,9 +34,6 @@ def test_the_source_ends_soon_after_it_has_left(seed):
 @pytest.mark.parametrize("seed", [0, 1, 3])
 def test_no_later_leader_lists_the_source_again_after_it_has_left(seed):
     cluster, decisions = run_outage(seed)
-    for _ in range(MAX_UNSEEN_S):
-        if decisions[-1].sources:
-            cluster.run_for(1)
     assert not decisions[-1].sources
     decision_count = len(decisions)
     for _ in range(2):

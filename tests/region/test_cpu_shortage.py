@@ -73,12 +73,23 @@ def restart_beside_hotspot(monkeypatch, fit_duration_s):
     return cluster
 
 
+def wait_for_backlog(cluster):
+    return cluster.run_until(lambda: is_acknowledged_through(cluster, cluster.time_s - 20), 300, 1)
+
+
 @pytest.mark.parametrize("fit_duration_s", [0.06, 0.8])
 def test_the_backlog_is_delivered_within_300_s_by_one_leader(monkeypatch, fit_duration_s):
     cluster = restart_beside_hotspot(monkeypatch, fit_duration_s)
-    assert cluster.run_until(lambda: is_acknowledged_through(cluster, cluster.time_s - 20), 300, 1)
+    assert wait_for_backlog(cluster)
     assert len(list_terms(cluster)) == 2
     assert [item for item in cluster.checker.regions[0].decisions if item.gap_s]
+
+
+def test_the_backlog_is_delivered_once_the_shortage_ends(monkeypatch):
+    cluster = restart_beside_hotspot(monkeypatch, 0.8)
+    cluster.run_for(150)
+    monkeypatch.undo()
+    assert wait_for_backlog(cluster)
 
 
 class Stall:

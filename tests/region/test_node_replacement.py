@@ -100,3 +100,16 @@ def test_a_region_keeps_its_majority_while_its_peers_reload_for_a_replacement(is
     third.kill()
     assert not cluster.run_until(is_unconfirmed, 15)
     assert cluster.find_leader(0) is leader
+
+
+@pytest.mark.xfail(
+    raises=AssertionError,
+    reason="a peer that restarts before the successor votes ends the majority",
+)
+def test_a_region_keeps_its_majority_while_a_peer_restarts_for_a_replacement():
+    cluster, replacement, _, third = replace_follower()
+    replacement.successor.start()
+    cluster.run_for(20)
+    third.kill()
+    cluster.run_for(15)
+    assert cluster.find_leader(0) is not None

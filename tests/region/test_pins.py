@@ -36,15 +36,22 @@ def fill_write(tracker):
     return write
 
 
-@pytest.mark.parametrize("fault", ["one node down", "regions cut apart"])
-def test_a_neighbor_keeps_the_readings_of_an_alarm_that_it_missed(fault):
+@pytest.mark.parametrize(
+    ("fault", "strength_cps"),
+    [("one node down", 10), ("regions cut apart", 10), ("regions cut apart", 20)],
+)
+def test_a_neighbor_keeps_the_readings_of_an_alarm_that_it_missed(fault, strength_cps):
     cluster = start_cluster()
     layout, owners = cluster.layouts[0], cluster.nodes[1]
     spec = layout.detectors[layout.list_owned_slots(0)[0]]
     start_s = math.ceil(cluster.time_s)
     cluster.world.add_source(
         SourceTruth(
-            x_m=spec.x_m + 5, y_m=spec.y_m + 5, strength_cps=10, start_s=start_s, end_s=start_s + 40
+            x_m=spec.x_m + 5,
+            y_m=spec.y_m + 5,
+            strength_cps=strength_cps,
+            start_s=start_s,
+            end_s=start_s + 40,
         )
     )
     addresses = [[node.address for node in nodes] for nodes in cluster.nodes]

@@ -69,8 +69,8 @@ def count_bytes_from(network, rank):
     )
 
 
-@pytest.mark.parametrize("loss_fraction", [0.0, 0.1])
-def test_an_empty_replica_gets_decisions_then_cited_then_newest_segments(loss_fraction):
+def repair_empty_replica(loss_fraction):
+    """Return the network, the history and the repaired station, 300 s into the repair."""
     databases = create_databases()
     history = History(*databases[:2], slot_count=40, segment_entry_count=64)
     history.append_seconds(128)
@@ -82,14 +82,32 @@ def test_an_empty_replica_gets_decisions_then_cited_then_newest_segments(loss_fr
     history.append_seconds(42)
     network, stations = start_stations(databases, loss_fraction=loss_fraction)
     network.run_for(300)
-    store = databases[2].get_store(0)
+    return network, history, stations[2]
+
+
+@pytest.mark.parametrize("loss_fraction", [0.0, 0.1])
+def test_an_empty_replica_gets_decisions_then_cited_then_newest_segments(loss_fraction):
+    _, history, station = repair_empty_replica(loss_fraction)
+    store = station.database.get_store(0)
     assert store.get_gaps() == ArchiveGaps()
     assert store.read_decisions(0, 100) == history.decisions
     assert read_archived_readings(store, 1, 320) == history.list_readings(1, 320)
-    writes = stations[2].writes
+    writes = station.writes
     assert writes[0].decisions[0].sequence == 70
     last_indexes = [write.segments[0].last_index for write in writes[-5:]]
     assert (sorted(last_indexes[:2]), last_indexes[2:]) == ([64, 128], [278, 256, 192])
+
+
+UNLIMITED_LEADER = pytest.mark.xfail(
+    raises=AssertionError, reason="a leader repairs with all of its idle air time"
+)
+
+
+@UNLIMITED_LEADER
+@pytest.mark.parametrize("loss_fraction", [0.0, 0.1])
+def test_the_leader_sends_a_tenth_of_a_repair_beside_a_follower(loss_fraction):
+    network, _, _ = repair_empty_replica(loss_fraction)
+    assert count_bytes_from(network, 0) < 0.1 * count_bytes_from(network, 1)
 
 
 def test_a_segment_ends_with_the_last_missing_entry():
@@ -104,14 +122,26 @@ def test_a_segment_ends_with_the_last_missing_entry():
     assert read_archived_readings(databases[2].get_store(0), 1, 40) == history.list_readings(1, 40)
 
 
-def test_repair_uses_the_leader_while_the_other_follower_is_down():
+def repair_from_leader():
     databases = create_databases()
     history = History(databases[0], slot_count=40)
     history.append_seconds(64)
     history.install_snapshot(databases[2])
     network, _ = start_stations(databases, ranks=(0, 2))
     network.run_for(200)
-    assert read_archived_readings(databases[2].get_store(0), 1, 64) == history.list_readings(1, 64)
+    return network, history, databases[2].get_store(0)
+
+
+def test_repair_uses_the_leader_while_the_other_follower_is_down():
+    _, history, store = repair_from_leader()
+    assert read_archived_readings(store, 1, 64) == history.list_readings(1, 64)
+
+
+@UNLIMITED_LEADER
+def test_repair_takes_under_100_bytes_a_second_from_the_leader():
+    network, _, _ = repair_from_leader()
+    times = [time for time, frame in network.frames if len(frame) > 150]
+    assert count_bytes_from(network, 0) / (times[-1] - times[0]) < 100
 
 
 def test_both_peers_send_at_once_and_no_segment_twice():
@@ -141,21 +171,21 @@ def test_another_peer_continues_an_interrupted_segment():
     assert count_bytes_from(network, 0) < 0.7 * len(segment.data)
 
 
-def replace_followers_disk(cluster):
+def replace_followers_disk(cluster, timeout_s):
     """Return the follower once it has installed a snapshot, and so lacks the archive."""
     follower = next(node for node in cluster.nodes[0] if node is not cluster.find_leader(0))
     for node in cluster.nodes[0]:
         node.replica.raft.log.compact(node.replica.applied_position.log_index, tail_bytes=0)
     follower.replace_disk(None)
     follower.start()
-    assert cluster.run_until(lambda: follower.get_archive_gaps().log_indexes, 90)
+    assert cluster.run_until(lambda: follower.get_archive_gaps().log_indexes, timeout_s)
     return follower
 
 
 def test_a_short_history_is_repaired_before_its_segment_closes():
     cluster = start_cluster(seed=0, detector_count=25)
     cluster.run_for(60)
-    follower = replace_followers_disk(cluster)
+    follower = replace_followers_disk(cluster, 60)
     assert cluster.run_until(lambda: not any(follower.get_archive_gaps()), 60)
     assert follower.replica.applied_position.log_index < SEGMENT_ENTRY_COUNT
     check_archives(cluster)
@@ -165,7 +195,7 @@ def test_a_repair_from_the_leader_hardly_delays_commits_at_10_percent_loss():
     cluster = start_cluster(seed=0, loss_fraction=0.1)
     cluster.run_for(120)
     quiet_s, leader = cluster.time_s - 70, cluster.find_leader(0)
-    follower = replace_followers_disk(cluster)
+    follower = replace_followers_disk(cluster, 90)
     (other,) = set(cluster.nodes[0]) - {leader, follower}
     cluster.cut_links([follower.address], [other.address])
     assert cluster.run_until(lambda: follower.replica.is_caught_up, 90)

@@ -35,6 +35,7 @@ def test_a_false_claim_does_not_stop_a_region(changes):
         statuses.append(honest.read_status(0))
         cluster.run_for(0.1)
     assert all(status.leader_rank is not None for status in statuses)
+    assert statuses[0].evidence_age_s < 5
     assert sum(status.evidence_age_s for status in statuses) / len(statuses) < 4.5
     assert not list_gap_decisions(honest)
 

@@ -25,18 +25,35 @@ def wait_until_clear(run):
     raise AssertionError(f"the region is not clear after {CLEAR_TIMEOUT_S} s")
 
 
+def run_with_slow_disks(run, duration_s):
+    for node in run.nodes:
+        node.fsync_ticks = 6 * TICKS_PER_S
+    run.run_for(duration_s)
+
+
+def lose_power(run):
+    with run.kill_nodes(*run.nodes):
+        run.run_for(5)
+        for node in run.nodes:
+            node.fsync_ticks = 1
+
+
 def lose_power_with_slow_disks(run):
+    """Once for each second of a write: at some, no acknowledgement is ahead of the disks."""
+    run.run_for(15)
+    for duration_s in range(23, 29):
+        run_with_slow_disks(run, duration_s)
+        lose_power(run)
+        run.run_for(60)
+
+
+def lose_power_after_acknowledgements(run):
     """Six times, each just after an acknowledgement, since those are many seconds apart."""
     run.run_for(15)
     for duration_s in range(23, 29):
-        for node in run.nodes:
-            node.fsync_ticks = 6 * TICKS_PER_S
-        run.run_for(duration_s)
+        run_with_slow_disks(run, duration_s)
         run.run_until_acknowledgement(timeout_s=30)
-        with run.kill_nodes(*run.nodes):
-            run.run_for(5)
-            for node in run.nodes:
-                node.fsync_ticks = 1
+        lose_power(run)
         run.run_for(40)
         run.cluster.desks[0].resume_region(0)  # Only a lost commit makes the region wait for that.
         run.run_for(20)
@@ -175,6 +192,7 @@ def score_late_readings_as_background(monkeypatch):
 
 CASES = [
     (lose_power_with_slow_disks, acknowledge_before_fsync, "P1 acknowledged reading lost"),
+    (lose_power_after_acknowledgements, acknowledge_before_fsync, "P1 acknowledged reading lost"),
     (cut_one_desk_as_a_source_appears, confirm_from_the_cache, "P2 stale read"),
     (cut_detectors, acknowledge_across_holes, "P1 acknowledged reading lost"),
     (cut_leader, accept_resent_readings, "P1 reading logged twice"),

@@ -211,15 +211,25 @@ def test_bulk_data_fills_the_gaps_and_links_take_turns():
     assert abs(first_s - second_s) < 2
 
 
-def test_backfill_keeps_a_share_of_a_transmitter_that_urgent_data_fills():
+SLOW_BACKFILL = pytest.mark.xfail(
+    raises=AssertionError, reason="backfill gets only 8 B/s of a full transmitter"
+)
+
+
+@pytest.mark.parametrize(
+    ("backfill_bytes", "min_urgent_count"), [(290, 50), pytest.param(1500, 44, marks=SLOW_BACKFILL)]
+)
+def test_backfill_keeps_a_share_of_a_transmitter_that_urgent_data_fills(
+    backfill_bytes, min_urgent_count
+):
     network, leader, stations = connect_star(FOLLOWERS + DESKS)
-    network.send(leader, FOLLOWERS[0], bytes(290), Priority.BACKFILL, reliable=True)
+    network.send(leader, FOLLOWERS[0], bytes(backfill_bytes), Priority.BACKFILL, reliable=True)
     network.send(leader, DESKS[0], bytes(100), Priority.REPAIR, reliable=True)
     for _ in range(60):
         multicast(network, leader, FOLLOWERS, bytes(200), Priority.CONTROL)
         network.run_for(1)
-    assert bytes(290) in stations[FOLLOWERS[0]].messages
-    assert len(stations[FOLLOWERS[1]].messages) >= 50
+    assert bytes(backfill_bytes) in stations[FOLLOWERS[0]].messages
+    assert len(stations[FOLLOWERS[1]].messages) >= min_urgent_count
     assert stations[DESKS[0]].messages == []
 
 

@@ -25,6 +25,9 @@ SPARSE = (8, 8, 100.0)
 FENCE = (60, 1, 39.0)
 SHORT_FENCE = (44, 1, 39.0)
 """The longest that the planner leaves in one region."""
+LONG_ROUTES = pytest.mark.xfail(
+    raises=AssertionError, reason="with central nodes, the 90th percentile of the delay is 13 s"
+)
 
 
 def start_region(shape, config=DEFAULT, seed=0, *, is_spread=False):
@@ -69,6 +72,7 @@ def test_lossless_grid_sends_each_reading_once_in_two_hop_times():
         *product([GRID, SPARSE], [False, True]),
         (SHORT_FENCE, False),
         (FENCE, True),
+        pytest.param(FENCE, False, marks=LONG_ROUTES),
         ((1, 1, 39.0), False),
     ],
 )
@@ -104,11 +108,8 @@ def test_survivors_reroute_within_15_s_and_return_later(fault, is_spread):
     for address in stopped:
         region.start_detector(address)
     region.start_replica(rank)
-    region.run_for(55)
-    # A burst of loss at the very end may move a subtree that has already returned.
-    unreturned = set(region.list_rerouted())
-    region.run_for(5)
-    assert len(unreturned.intersection(region.list_rerouted())) <= 2
+    region.run_for(60)
+    assert len(region.list_rerouted()) <= 2
 
 
 @pytest.mark.parametrize("dead_count", [5, 8])

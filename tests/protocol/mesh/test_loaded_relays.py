@@ -53,6 +53,13 @@ def test_a_lossy_fence_keeps_reporting_after_its_end_replica_dies(config):
     assert_region_keeps_reporting(region)
 
 
+@pytest.mark.xfail(raises=AssertionError, reason="journal/bug-loaded-relay-silences-fence.md")
+def test_a_lossy_4_km_fence_in_one_region_keeps_reporting_after_its_end_replica_dies():
+    region = start_region((100, 1, 39.0), HARSH, is_spread=True)
+    stop_end_replica(region)
+    assert_region_keeps_reporting(region)
+
+
 @pytest.mark.parametrize("rank", range(3))
 def test_a_lossy_4_km_fence_keeps_reporting_after_a_replica_dies(rank):
     points = build_lattice(100, 1, 39.0) + np.random.default_rng(0).uniform(-10, 10, (100, 2))

@@ -1,0 +1,59 @@
+# Restoring the checks that 0.5.0 had loosened
+
+**Found by** an independent comparison of the tests and checkers of 0.5.0 with those of 0.4.0 (fbafdb3). It listed 21 checks whose limit, timing, workload or
+seed had changed.
+
+**Cause.** The move to one transmitter of 200 B/s made recovery slower, and each miss was met by an allowance in its test. The port's traffic was added to the
+history checker by exempting everything near it. So the suite passed, and hid what had become worse.
+
+**Decision.** Each old form is back. One that the product fails is a strict expected failure, so the redesign of the radio will show which of them it repairs. A newer form
+stays if it checks something more. Deleting the newer forms would have lost the coverage of central nodes and reloads. Leaving the failing ones unmarked would block every change.
+
+| Id | Check | Loosened in | Restored | Today |
+|---|---|---|---|---|
+| WT1 | `chaos`: failover beside an absent peer | 2342a656 | 10 s, not 300 s | The recorded failover of 54 s is a miss again. |
+| WT2 | `chaos`: catch-up and repair | 2342a656 | Timed from the fault's own end | One recorded catch-up is a miss again. |
+| WT3 | `chaos`: re-route without a quorum | 2342a656 | Timed from the fault | |
+| WT4 | The history checker beside traffic | babae610 | No rule exempts traffic; see below. | |
+| WT5 | Simulation: a status agrees with the log | 403338d6 | A lost log excuses nothing. | See the sample below. |
+| WT6 | Simulation: the sites of even seeds | 67e386b7 | Every seed has its spread nodes and links again. An even seed also runs with central nodes. | All recorded seeds pass in both forms. |
+| WT7 | A snapshot at 10% loss | 2342a656 | 120 s, beside the test of eight seeds | Expected failure: 127 s |
+| WT8 | Backfill on a full transmitter | e93e3a1d | 1,500 B in 60 s, beside 290 B | Expected failure |
+| WT9 | A status while commits lag | 1bd8a94d | 50 s from the start, beside 35 s once `clear` | Expected failure |
+| WT10 | A 4 km fence in one region | d392568d | The deleted test, beside that of a planned part | Expected failure, as in 0.4.0 |
+| WT11 | Burst loss on a fence | 67e386b7 | 60 detectors with the default placement | Expected failure: p90 13 s, against 6 |
+| WT12 | A peer restarts during a replacement | a97bc97e | The deleted test, beside that of a reload | Expected failure, as in 0.4.0 |
+| WT13 | A neighbor keeps cited readings | bb29c45d | 20 cps with the regions cut apart, beside 10 cps | Passes; see below for the other case. |
+| WT14 | An adopted incident ends | 4ef06ba2, 1707024f | No further 48 s, for seeds 0, 1 and 3 | Passes. Seed 30 stays an expected failure. |
+| WT15 | Return after a re-route | d9eebecd | Judged at 60 s alone | Passes |
+| WT16 | Evidence age after a false claim | 1ef42e33 | Under 5 s, beside the mean | Passes |
+| WT17 | Archive repair | 65b516a8, 07a80b26 | Both limits on the leader's bytes, and the wait of 60 s | The limits are expected failures. The wait passes. |
+| WT18 | The backlog after a CPU shortage | a3f6a381 | The deleted test | Passes |
+| WT19 | An action is confirmed in 2 s | 8890eb15, e522ba58 | The real 2 s, on clocks that the test controls | Passes |
+| WT20 | The radio's bytes | 312106a8 | Also measured from 30 s after the warm-up, for 120 s, against the same targets | The rows "at startup" of `benchmarks/radio_targets.py` |
+| WT21 | The planted fsync bug | 19ba45a4, 972a9d09 | The script without the wait and `resume`, beside the one with them | Both catch the bug. |
+
+## Two old tests that were wrong
+
+- **WT13, with one node down.** At 20 cps the alarm cites no reading of the neighbor, so the test fails at its precondition and checks nothing. No promise requires such a citation. At 10 cps it
+  cites some, and the assertions are the same, so that case stays at 10 cps.
+- **WT19.** The old tests gave a real peer 2 s of wall time, and so failed on a busy machine. `tests/desk/test_replication_deadline.py` stops both desks' timers. A prompt peer must then confirm a
+  note, a threat and a file without any timer at all. A peer that stalls for 1.99 s must give 200, and one that stalls for 2.01 s must give 202. The tests of durability keep their 30 s.
+
+## The history checker
+
+It reported 0, 2 and 0 false alarms in three histories in which 18, 41 and 17 incidents never came within 60 m of a true source. Now the hotspots, cargo and patients are true
+sources under the common match rule, measured to their routes of the last 180 s. Any other incident is a false alarm, also at a departed stack. The deadline of 90 s and the rules on missed
+sources and on ids hold beside traffic too. `benchmarks/main_job.py` counts false alarms by the same rule.
+
+Removing the exemptions alone would have blamed the product wrongly in three ways. `tests/evaluation/history/test_rules.py` tests each correction, and the cases that it must not excuse.
+
+| Wrong report | Correction |
+|---|---|
+| A source on a road has no incident, because its estimate is nearer to a truck's route than to the source. | A report that fits both belongs to the source, unless its incident also follows the traffic elsewhere. |
+| A source is "detectable" in rain (59 reports in one storm) or beside a truck, because the filter subtracted only the dry background. | The manifest records the true rates of rain and traffic. The filter subtracts them, with the 25% error that it allows for other sources. |
+| `clear` follows a loss of coverage, where a learned yard made cells slow. | A fall is excused only after a stack has arrived in or beside the region, and only if it lasts. The real bug that this rule once found, a fall for 5 s, is still reported. |
+
+The three histories were not checked again.
+
+**Cost.** `gammamesh simulate` makes half as many runs again. The restored tests take about 6 more minutes of one core.
