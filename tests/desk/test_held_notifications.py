@@ -334,3 +334,26 @@ def test_an_all_clear_waits_while_a_peer_has_it_merged_into_a_neighbors_incident
     first.publish(ending)
     record_all_clear(first, receiver)
     assert first.desk.webhook.held_ids == {"0-1"}
+
+
+def test_a_desk_without_radio_leaves_a_threat_to_its_peer_while_that_answers(
+    desk_pair, monkeypatch
+):
+    monkeypatch.setattr("gammamesh.desk.incidents.peers.WAIT_S", 0.2)
+    lagging, current = desk_pair
+
+    def list_events(desk):
+        return [item.event for item in list(desk.desk.outbox.notifications.values())]
+
+    for desk in desk_pair:
+        desk.publish(build_decision(0, 1, build_source("0-1")))
+        wait_until(lambda desk=desk: list_events(desk))
+    lagging.link.lost_regions.add(0)
+    current.publish(build_decision(0, 2, build_source("0-1", x_m=300.0)))
+    wait_until(lambda: lagging.desk.peers[0].is_ahead([1, 0, 0, 0], [0]))
+    current.post_action("/api/incidents/0-1/disposition", disposition="threat")
+    wait_until(lambda: lagging.desk.incidents.open_incidents["0-1"].disposition)
+    lagging.get_json("/api/incidents/0-1/escalations")  # It announces what is due.
+    assert list_events(lagging) == ["opened"]
+    current.stop()
+    wait_until(lambda: list_events(lagging) == ["opened", "disposition"])

@@ -160,3 +160,11 @@ def test_shown_histories_match_the_newest_decision_and_never_go_back(listings, s
         assert {key for key, item in shown.items() if item.is_active} == expected
         assert all(shown[key].position >= position for key, position in positions.items())
         positions = {key: item.position for key, item in shown.items()}
+
+
+def test_a_preview_without_sources_begins_only_to_end_an_incident(desk):
+    desk.publish(LOG[0])
+    desk._loop.call_soon_threadsafe(desk.desk.mirror.handle_preview, build_decision(1, 9))
+    publish_preview(desk, LOG[2])
+    assert read_states(desk) == {"0-1": ("signal_lost", "alarm")}
+    assert desk.get_json("/api/regions/1/decisions") == []

@@ -15,8 +15,10 @@ from gammamesh.desk.notifications.cot import Marker, encode_marker
 from gammamesh.desk.outbound import load_tls_context
 from gammamesh.model.config import Config
 from gammamesh.model.config.desk import DeskConfig
+from gammamesh.model.decision import Reason
 from tests.desk.scripted_desk import CRS, build_decision, build_plan, build_source, wait_until
 from tests.desk.tak_server import TakClient, TakServer
+from tests.desk.test_previews import publish_preview
 
 TO_SITE = Transformer.from_crs("EPSG:4326", CRS, always_xy=True)
 ALARM = build_decision(0, 1, build_source("0-1"))
@@ -143,6 +145,19 @@ def test_a_desk_that_is_behind_its_peer_does_not_move_the_marker_back(create_des
     assert max(compute_error_m(event, 160, 120) for _, event in client.events) < 0.2
     first.stop()
     client.wait_for_event(lambda item: compute_error_m(item, 100, 120) < 0.2)
+
+
+@pytest.mark.parametrize("is_lost", [False, True])
+def test_a_backlog_withholds_no_marker(create_desk, server, is_lost):
+    desk = create_desk(config=build_config(server)).start()
+    desk.publish(ALARM, *[build_decision(0, 2)] * is_lost)
+    if is_lost:
+        desk.link.status_changes[0] = {"reason": Reason.CATCHING_UP}
+    else:
+        publish_preview(desk, build_decision(0, 9, build_source("0-1")))
+    client = TakClient(server)
+    event_count = len(client.events)
+    wait_until(lambda: len(client.events) >= event_count + 3)
 
 
 def test_a_site_without_a_projection_says_why_it_has_no_markers(create_desk):

@@ -341,9 +341,9 @@ class Desk:
         sequences, peers = self.list_sequences(), self.peers
         return {
             incident_id: None
-            if not self._has_current_state(incident.regions)
+            if (incident.state == "active" and not self._has_current_state(incident.regions))
             or not all(peer.is_checked for peer in peers)
-            or any(p.last_error is None and p.is_ahead(sequences, incident.regions) for p in peers)
+            or self._is_answering_peer_ahead(sequences, incident.regions)
             else self._build_marker(incident)
             for incident_id, incident in self.incidents.open_incidents.items()
         }
@@ -413,10 +413,17 @@ class Desk:
             are_peers_checked=all(peer.is_checked for peer in peers),
             is_peer_ahead=any(peer.is_ahead(sequences, regions) for peer in peers),
             may_peer_be_ahead=any(peer.may_be_ahead(sequences) for peer in peers),
+            is_superseded=self._is_answering_peer_ahead(
+                sequences,
+                [r for r in regions if not (statuses.is_current(r) or statuses.is_previewed(r))],
+            ),
         )
 
     def _is_catching_up(self, region: int) -> bool:
         return self.get_link_status(region).reason is Reason.CATCHING_UP
+
+    def _is_answering_peer_ahead(self, sequences: list[int], regions: Sequence[int]) -> bool:
+        return any(p.last_error is None and p.is_ahead(sequences, regions) for p in self.peers)
 
     def _has_current_state(self, regions: Iterable[int]) -> bool:
         return all(map(self.statuses.is_previewed, filter(self._is_catching_up, regions)))

@@ -13,7 +13,8 @@ class ReplicationStatus(NamedTuple):
     `is_awaiting_first_fetch`: one has not been current since the start, but is expected to be.
     `are_peers_checked`: it has read all its peers' records, or has failed to.
     `is_peer_ahead`: a peer has reported a newer decision of one. `may_peer_be_ahead`: a peer has a
-    newer decision of any region of the site, or does not answer.
+    newer decision of any region of the site, or does not answer. `is_superseded`: a peer that
+    answers is ahead in one of which this desk has neither all decisions nor a preview.
     """
 
     is_current: bool = True
@@ -24,6 +25,7 @@ class ReplicationStatus(NamedTuple):
     are_peers_checked: bool = True
     is_peer_ahead: bool = False
     may_peer_be_ahead: bool = False
+    is_superseded: bool = False
 
 
 ReplicationReader = Callable[[Sequence[int]], ReplicationStatus]

@@ -206,18 +206,20 @@ class Mirror:
     ) -> None:
         """Move the pending previews into `previews`, which holds those that this commit changes.
 
-        Readers of the log wait during a preview, so only a located suspicion begins one.
+        Readers of the log wait during a preview, so one begins only for a located suspicion,
+        or to end the incidents that the desk still shows as present.
         """
         pending, self._pending_previews = self._pending_previews, []
         positions = {item.decision.region: item.position for item in self._pending_decisions}
         for received in map(self._restore_arrival_time, pending):
             decision, region = received.decision, received.decision.region
             previous = previews.get(region, self.previews.get(region))
+            logged = self._histories[region] | changes.get(region, {})
             is_due = bool(decision.sources or decision.unverified)
+            is_due = is_due or any(item.is_active for item in logged.values())
             if previous is not None:
                 is_due = received.position > previous.received.position
             if is_due and received.position > positions.get(region, (0, 0)):
-                logged = self._histories[region] | changes.get(region, {})
                 previews[region] = advance_preview(previous, logged, received)
 
     def _select_history(self, logged: RegionIncidentHistory) -> RegionIncidentHistory:

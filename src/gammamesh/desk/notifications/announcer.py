@@ -138,11 +138,13 @@ class Announcer:
         replication = involved_replication = supervisor.get_replication_status(incident.regions)
         if (regions := supervisor.list_involved_regions(incident)) != incident.regions:
             involved_replication = supervisor.get_replication_status(regions)
+        latest = self._outbox.find_latest_notification(incident.incident)
+        announced_estimate = latest and latest.summary and latest.summary.estimate
         return DeferralStatus(
             incident=incident,
             is_active=entry.evidence.is_active,
             evidence_at=self._clock.convert_site_time(incident.last_s),
-            is_announced=self._outbox.find_latest_notification(incident.incident) is not None,
+            is_announced=latest is not None,
             is_receiver_new=self._outbox.is_receiver_new(announcement),
             due_events=self._outbox.list_due_events(announcement),
             replication=replication,
@@ -151,6 +153,7 @@ class Announcer:
             handover_s=REGION_HANDOVER_S / self._clock.speed,
             started_at=supervisor.started_at,
             now=time.time(),
+            has_new_estimate=announced_estimate != announcement.summary.estimate,
             is_end_provisional=any(item.is_end_provisional for item in entry.evidence.histories),
         )
 

@@ -25,6 +25,8 @@ class DeferralReason(Enum):
     """An operator at another desk may have answered it."""
     POSSIBLY_OUTDATED = auto()
     """It is quiet here, but may be sounding elsewhere."""
+    SUPERSEDED_BY_PEER = auto()
+    """It was announced, and a peer that has newer decisions announces it from a newer estimate."""
     REGION_HANDOVER = auto()
     """Its signal has just ended, and the next region may be about to list it."""
     REFETCH = auto()
@@ -36,6 +38,7 @@ class DeferralStatus(NamedTuple):
 
     `replication` is for its regions, and `involved_replication` also for those that its id or a
     record names. `is_receiver_new`: it was announced only under other webhook settings.
+    `has_new_estimate`: its last notification was of another estimate.
     """
 
     incident: Incident
@@ -51,6 +54,7 @@ class DeferralStatus(NamedTuple):
     started_at: float
     now: float
     is_end_provisional: bool = False
+    has_new_estimate: bool = True
 
     def is_recent(self, unix_time: float) -> bool:
         return self.now - unix_time < HISTORY_AGE_S
@@ -84,6 +88,9 @@ def find_deferral_reason(status: DeferralStatus) -> DeferralReason | None:
         ),
         DeferralReason.POSSIBLY_OUTDATED: (
             incident.attention in ("explained", "closed") and may_be_outdated(status)
+        ),
+        DeferralReason.SUPERSEDED_BY_PEER: (
+            is_announced and replication.is_superseded and not status.has_new_estimate
         ),
         DeferralReason.REGION_HANDOVER: (
             is_only_loss_due and 0 <= status.now - incident.updated_at < status.handover_s
