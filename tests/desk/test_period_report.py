@@ -10,6 +10,7 @@ from zoneinfo import ZoneInfo
 
 import pytest
 from lxml import html
+from msgspec import to_builtins
 from msgspec.structs import replace
 
 from gammamesh.desk.site_map import Outline
@@ -201,3 +202,49 @@ def test_any_period_gives_a_page_even_without_incidents(desk, query):
     desk.publish(*(build_decision(region, 1) for region in range(4)))
     response = desk.http.get(f"/api/report.html?{query}&time_zone=Pacific/Auckland")
     assert "There was no incident" in response.raise_for_status().text
+
+
+def read_incident_row(desk, incident_id):
+    rows = csv.DictReader(io.StringIO(desk.http.get("/api/incidents.csv?all=true").text[1:]))
+    return next(row for row in rows if row["incident"] == incident_id)
+
+
+def test_a_correction_keeps_the_closing_and_the_fields_that_it_omits(create_desk):
+    desk = create_desk(clock=SiteClock()).start()
+    finding = {"cause": "medical", "nuclide": "I-131", "dose_rate_usv_h": 0.35, "container": "A 1"}
+    opened = datetime(2024, 3, 1, tzinfo=ZONE)
+    incident_id = add_incident([desk], opened, 0, (1, 270), disposition="innocent", **finding)
+    path = f"/api/incidents/{incident_id}"
+    desk.post_action(
+        f"{path}/disposition", "B", disposition="innocent", cause="norm", container=None
+    )
+    assert [desk.get_json(path)[name] for name in finding] == ["norm", "I-131", 0.35, None]
+    desk.post_action(f"{path}/disposition", "B", disposition="false")
+    row = read_incident_row(desk, incident_id)
+    assert (float(row["closing_delay_s"]), row["closed_by"]) == (270, "A")
+    assert desk.get_json(f"{path}/closing")["closed_at"] == opened.timestamp() + 270
+
+    desk.post_action(f"{path}/disposition", "B", disposition="threat")
+    assert desk.get_json(f"{path}/closing") is None
+    record = desk.post_action(f"{path}/disposition", "C", disposition="resolved")
+    expected = {"closed_at": record["created_at"], "closed_by": "C"}
+    assert desk.get_json(f"{path}/closing") == expected
+
+
+@pytest.mark.parametrize("field", ["incident", "covers"])
+def test_an_earlier_incidents_registration_is_no_first_response(desk, field):
+    limits = to_builtins(replace(CLINIC, expires_at=time.time() + 3600, is_recurring=True))
+    desk.publish(build_decision(0, 1, build_source("0-1")))
+    known = desk.post_action("/api/known-sources", limits=limits, incident="0-1")
+    strong = build_source("0-3", strength_cps=400.0, first_s=4700, last_s=4731)
+    desk.publish(build_decision(0, 2), build_decision(0, 3, strong))
+    incident = desk.get_json("/api/incidents/0-3")
+    assert incident["needs_attention"]
+    time.sleep(0.3)
+    edit = desk.post_action(
+        f"/api/known-sources/{known['id']}",
+        limits=limits | {"max_strength_cps": 2000},
+        **{field: "0-3" if field == "incident" else {"0-3": incident["revision"]}},
+    )
+    delay_s = float(read_incident_row(desk, "0-3")["acknowledgement_delay_s"])
+    assert delay_s == pytest.approx(edit["created_at"] - incident["opened_at"], abs=0.06)

@@ -7,7 +7,7 @@ from typing import Annotated, Any
 
 import msgspec
 from fastapi import APIRouter, HTTPException, Query, Request, Response
-from msgspec import Meta
+from msgspec import UNSET, Meta, UnsetType
 
 from gammamesh.desk.api.access import BearerToken, ViewerDesk, require_role
 from gammamesh.desk.api.actions import (
@@ -53,13 +53,17 @@ router = APIRouter(prefix="/api", tags=["operations"])
 
 
 class DispositionAction(IncidentAction, kw_only=True):
-    """`dose_rate_usv_h` is a measured one. `container` is a container's number, or a plate."""
+    """`dose_rate_usv_h` is a measured one. `container` is a container's number, or a plate.
+
+    A request that repeats the incident's disposition keeps each of `cause` to `container` that it
+    omits. Null removes one.
+    """
 
     disposition: Disposition
-    cause: IncidentCause | None = None
-    nuclide: Name | None = None
-    dose_rate_usv_h: DoseRate | None = None
-    container: Name | None = None
+    cause: IncidentCause | UnsetType | None = UNSET
+    nuclide: Name | UnsetType | None = UNSET
+    dose_rate_usv_h: DoseRate | UnsetType | None = UNSET
+    container: Name | UnsetType | None = UNSET
 
 
 class OutageAction(Action, kw_only=True):
@@ -103,14 +107,18 @@ async def record_disposition(author: Operator, incident_id: str, request: Reques
     if action.cause == "illicit" and action.disposition in ("false", "innocent"):
         raise HTTPException(422, "An illicit source is a threat. Record that, or another cause.")
     values = {name: getattr(action, name) for name in FINDING_FIELDS}
-    finding = {name: value for name, value in values.items() if value is not None}
+    finding = {name: value for name, value in values.items() if value not in (None, UNSET)}
 
     def check_revision() -> dict[str, Any]:
         entry = require_entry(author.desk, incident_id)
         seen = resolve_revision(entry, action.revision)
         is_threat = "threat" in (entry.incident.disposition, action.disposition)
         sequences = author.desk.get_held_sequences() if is_threat else None
-        return {"seen": seen, "supersedes": seen.dispositions, "sequences": sequences}
+        fields = {"seen": seen, "supersedes": seen.dispositions, "sequences": sequences}
+        if action.disposition != entry.incident.disposition:
+            return fields
+        omitted_names = (name for name, value in values.items() if value is UNSET)
+        return fields | {name: getattr(entry.incident, name) for name in omitted_names}
 
     return await author.submit_record(
         "disposition",

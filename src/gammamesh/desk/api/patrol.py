@@ -2,7 +2,7 @@
 
 import hashlib
 import time
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import Annotated, Any
 
 from fastapi import APIRouter, Depends, HTTPException, Query, Request, Response
@@ -30,6 +30,7 @@ from gammamesh.desk.types.text import Text
 PATH_PREFIX = "/api/patrol"
 MAX_REPORT_COUNT = 200
 UPDATE_WAIT_S = 1.0
+MIN_RECORDED_DELAY_S = 5.0
 
 router = APIRouter(prefix=PATH_PREFIX, tags=["patrol"])
 
@@ -77,6 +78,8 @@ class PatrolView(Struct, kw_only=True):
 @dataclass(frozen=True, kw_only=True)
 class PatrolAuthor(Author):
     link: PatrolLink
+    reported_at: float | None = None
+    """The Unix time at which the patrol made a report that its phone could not send at once."""
 
     def get_name(self, action: Action) -> str:
         """The suffix keeps a call sign from passing for a login's name."""
@@ -113,7 +116,8 @@ class PatrolAuthor(Author):
         if len(self.list_reports(incident)) >= MAX_REPORT_COUNT:
             message = f"A link takes {MAX_REPORT_COUNT} reports. Ask the desk for a new one."
             raise HTTPException(409, message)
-        return {"dispatch": self.link.dispatch}
+        reported_at = self.reported_at and max(self.reported_at, incident.opened_at)
+        return {"dispatch": self.link.dispatch, "reported_at": reported_at}
 
 
 async def authorize_patrol(
@@ -132,6 +136,21 @@ async def authorize_patrol(
 
 
 Patrol = Annotated[PatrolAuthor, Depends(authorize_patrol)]
+
+
+async def authorize_report(
+    author: Patrol,
+    delay_s: Annotated[
+        float, Query(ge=0, allow_inf_nan=False, description="Since the patrol made this report.")
+    ] = 0,
+) -> PatrolAuthor:
+    """A delay, unlike a time, does not depend on the phone's clock being right."""
+    if delay_s < MIN_RECORDED_DELAY_S:
+        return author
+    return replace(author, reported_at=time.time() - delay_s)
+
+
+Reporter = Annotated[PatrolAuthor, Depends(authorize_report)]
 
 
 @router.get("", **describe_route(PatrolView))
@@ -181,21 +200,21 @@ async def get_patrol_view(
 
 
 @router.post("/on-scene", **describe_action(PatrolReport))
-async def report_on_scene(author: Patrol, request: Request) -> Response:
+async def report_on_scene(author: Reporter, request: Request) -> Response:
     """Record that the patrol has arrived."""
     action = Action(text=(await read_body(request, PatrolReport)).text)
     return await author.submit_record("on_scene", author.link.incident, action, author.check_report)
 
 
 @router.post("/notes", **describe_action(PatrolReport))
-async def add_patrol_note(author: Patrol, request: Request) -> Response:
+async def add_patrol_note(author: Reporter, request: Request) -> Response:
     """Add a note to the link's incident."""
     action = Action(text=(await read_body(request, PatrolReport)).text)
     return await submit_note(author, author.link.incident, action, author.check_report)
 
 
 @router.post("/attachments", **describe_upload(AttachmentReceipt))
-async def add_patrol_attachment(author: Patrol, request: Request, name: FileName) -> Response:
+async def add_patrol_attachment(author: Reporter, request: Request, name: FileName) -> Response:
     """Attach the request's body to the link's incident."""
     return await submit_attachment(
         author, author.link.incident, Action(), name, request, author.check_report

@@ -9,10 +9,10 @@ from fastapi import APIRouter, Depends, Response
 
 from gammamesh.desk.api.access import ViewerDesk
 from gammamesh.desk.api.attachments import build_download_headers
-from gammamesh.desk.api.incidents import build_completeness_headers, select_incidents
+from gammamesh.desk.api.incidents import build_completeness_headers, require_entry, select_incidents
 from gammamesh.desk.api.search import HistoryFilter, Period
 from gammamesh.desk.api.support import build_json_response, describe_route
-from gammamesh.desk.documents.incident_facts import list_facts
+from gammamesh.desk.documents.incident_facts import Closing, find_closing, list_facts
 from gammamesh.desk.documents.period_report import PeriodReport, build_report
 from gammamesh.desk.documents.report_formats import build_report_csv, render_report_page
 from gammamesh.desk.types.watch_log import WatchSegment
@@ -58,6 +58,12 @@ async def export_report_csv(answer: Report) -> Response:
     """The report, with one row for each value."""
     content = await asyncio.to_thread(build_report_csv, answer.report, answer.zone)
     return Response(content, 200, answer.headers, "text/csv")
+
+
+@router.get("/incidents/{incident_id}/closing", **describe_route(Closing | None))
+async def get_closing(desk: ViewerDesk, incident_id: str) -> Response:
+    """When and by whom an incident was closed, as all reports state it. Null while it is open."""
+    return build_json_response(find_closing(desk, require_entry(desk, incident_id)))
 
 
 @router.get("/watch-log", **describe_route(SegmentEnds))

@@ -2,13 +2,7 @@
 
 import { requestJson, RequestError, sendRequest } from "./api.js";
 import { Cancellation, requireConfirmation, showDialog, showToast } from "./dialogs.js";
-import {
-  deleteDraft,
-  getDraft,
-  listOtherDraftAuthors,
-  listUnsentDrafts,
-  updateDraft,
-} from "./drafts.js";
+import { deleteDraft, getDraft, updateDraft } from "./drafts.js";
 import { formatCount, formatDateTime, formatSize, formatStrength } from "./format.js";
 import {
   addDraftPoint,
@@ -27,6 +21,8 @@ import {
   notifyChange,
   state,
 } from "./state.js";
+import { reloadPage } from "./unload.js";
+import { describeUnsentInput, describeUpload, unsentFiles } from "./unsent.js";
 import { suggestCallSign } from "./views/dispatch.js";
 import { describeFinding, readFinding } from "./views/finding.js";
 import { DISPOSITION_LABELS } from "./views/parts.js";
@@ -40,6 +36,7 @@ const TRANSFER_TIMEOUT_MS = 900_000;
 const INCOMPLETE_HEADERS = ["X-Incomplete-Regions", "X-Omission-Count"];
 const FIELD_NAMES = { polygon_m: "points", route_m: "points", expires_at: "expiry" };
 const unconfirmedKeys = new Map();
+const unconfirmedFileKeys = new Map();
 
 /** The desk names the fields of its API, but the operator sees the labels of her form. */
 function useFormLabels(message) {
@@ -70,17 +67,20 @@ async function postRecord(path, fields, confirmation, file = null) {
   if (!state.operator) throw new Cancellation("Not done: enter your name first.");
   const body = { operator: state.operator, ...fields };
   const request = JSON.stringify([path, body, file?.size, file?.lastModified]);
-  const previous = unconfirmedKeys.get(request);
+  const keys = file ? unconfirmedFileKeys : unconfirmedKeys;
+  const previous = keys.get(request);
   const key = Date.now() < previous?.expiryTime ? previous.key : crypto.randomUUID();
   forgetUnconfirmedKeys();
-  unconfirmedKeys.set(request, { key, expiryTime: Date.now() + RETRY_LIFETIME_MS });
+  // An unsent text or file stays on the screen, so the operator may send it again at any time.
+  const lifetimeMs = file || fields.text ? Infinity : RETRY_LIFETIME_MS;
+  keys.set(request, { key, expiryTime: Date.now() + lifetimeMs });
   const upload = { body: file, key, timeoutMs: TRANSFER_TIMEOUT_MS };
   const response = await (file
     ? sendRequest(`${path}?${new URLSearchParams(body)}`, upload)
     : sendRequest(path, { body, key }));
   const answer = await response.json();
   const record = answer.record ?? answer;
-  unconfirmedKeys.delete(request);
+  keys.delete(request);
   const conflict =
     record.conflict ?? state.overview.conflicts.find((item) => item.overruled.id === record.id);
   if (conflict) showToast(describeConflict(conflict), "error");
@@ -144,18 +144,46 @@ const postExercise = (body) => sendRequest("api/exercise", { body });
 const buildPath = (collection, id, action) =>
   `api/${collection}/${encodeURIComponent(id)}/${action}`;
 
+async function postFile({ incident, file }) {
+  const limit = state.site.max_attachment_size;
+  if (file.size > limit)
+    throw new RequestError(`${file.name} exceeds the limit of ${formatSize(limit)} for a file.`);
+  showToast(`Sending ${file.name}…`);
+  const path = buildPath("incidents", incident, "attachments");
+  return postRecord(path, { name: file.name }, `${file.name} attached`, file);
+}
+
+/** Send each of `uploads`. One that fails stops no other, and stays in `unsentFiles`. */
+async function sendFiles(uploads) {
+  if (!state.operator) await askOperatorName();
+  const [errors, warnings] = [[], []];
+  for (const upload of uploads) unsentFiles.add(Object.assign(upload, { error: null }));
+  for (const upload of uploads) {
+    try {
+      if (!state.operator) throw new RequestError("enter your name first.");
+      const { warning } = await postFile(upload);
+      if (warning) warnings.push(`${upload.file.name} attached. ${warning}`);
+      unsentFiles.delete(upload);
+    } catch (error) {
+      upload.error = describeFailure(error);
+      errors.push(describeUpload(upload));
+    }
+    notifyChange();
+  }
+  const problems = [...errors, ...warnings].join(" ");
+  if (problems) showToast(problems, errors.length > 0 ? "error" : "warning");
+}
+
 export const actions = {
   signIn({ token }) {
     storeToken(token.trim() || token);
-    location.reload();
+    reloadPage();
   },
   async signOut() {
-    const lines = [
-      ...listUnsentDrafts().map(([, draft]) => draft.text ?? draft.name),
-      ...listOtherDraftAuthors().map((name) => `Text that was typed under the name ${name}`),
-    ];
+    const lines = describeUnsentInput();
     if (lines.length > 0)
       await requireConfirmation("Discard and sign out", ["Not sent:", ...lines].join("\n"));
+    unsentFiles.clear();
     await signOut();
   },
   changeOperator: askOperatorName,
@@ -190,7 +218,8 @@ export const actions = {
       return postRecord(buildPath("incidents", id, "accept"), fields, "Acceptance recorded");
     }
     const label = DISPOSITION_LABELS[response];
-    const finding = readFinding(incident.incident);
+    const draftKey = `finding:${incident.incident}`;
+    const [draft, finding] = [getDraft(draftKey), readFinding(incident, response)];
     if (response !== "threat") {
       const details = describeFinding(finding) || (response === "resolved" && describeFinding(incident));
       const effect = `will be recorded as "${label}" (${details || "no cause stated"}), and all recipients will be told to stand down.`;
@@ -198,29 +227,33 @@ export const actions = {
     }
     const path = buildPath("incidents", id, "disposition");
     await postRecord(path, { ...fields, ...finding, disposition: response }, `Recorded: ${label}`);
-    deleteDraft(`finding:${incident.incident}`);
+    if (getDraft(draftKey) === draft) deleteDraft(draftKey);
   },
-  async dispatch({ id, patrol, text }) {
-    patrol = patrol?.trim() || suggestCallSign(getSeenIncident(id));
+  async dispatch({ id, patrol: typedCallSign, text }) {
+    const patrol = typedCallSign?.trim() || suggestCallSign(getSeenIncident(id));
     const path = buildPath("incidents", id, "dispatches");
     await postRecord(path, { patrol, text }, `Link created for ${patrol}`);
-    updateDraft(`dispatch:${id}`, { patrol: "" });
+    if (typedCallSign && getDraft(`dispatch:${id}`).patrol === typedCallSign)
+      updateDraft(`dispatch:${id}`, { patrol: "" });
     location.hash = `#/dispatch/${id}`;
   },
   async endDispatch({ path, patrol }) {
     await requireConfirmation("End the link", `${patrol} will no longer see this incident.`);
     await postRecord(`${path}/end`, {}, `The link of ${patrol} has ended`);
   },
-  async attach({ id, files }) {
-    const limit = state.site.max_attachment_size;
-    const oversized = files.find((file) => file.size > limit);
-    if (oversized)
-      throw new RequestError(`${oversized.name} exceeds the limit of ${formatSize(limit)} for a file.`);
-    for (const file of files) {
-      showToast(`Sending ${file.name}…`);
-      const path = buildPath("incidents", id, "attachments");
-      await postRecord(path, { name: file.name }, `${file.name} attached`, file);
-    }
+  attach({ id, files }) {
+    const isSameFile = (first, second) =>
+      ["name", "size", "lastModified"].every((field) => first[field] === second[field]);
+    const findUpload = (file) =>
+      [...unsentFiles].find((item) => item.incident === id && isSameFile(item.file, file));
+    const uploads = files.map(
+      (file) => findUpload(file) ?? { key: crypto.randomUUID(), incident: id, file },
+    );
+    return sendFiles(uploads.filter(({ error }) => error !== null));
+  },
+  resendFile: ({ upload }) => sendFiles([...unsentFiles].filter(({ key }) => key === upload)),
+  discardFile({ upload }) {
+    unsentFiles.delete([...unsentFiles].find(({ key }) => key === upload));
   },
   async acceptUnverified({ id, location_text, text }) {
     const consequence = `The unverified area at ${location_text} ${ACCEPTANCE_EFFECT}`;

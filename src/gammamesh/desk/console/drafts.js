@@ -19,6 +19,11 @@ function storeDrafts() {
 
 const joinTexts = (...drafts) => drafts.flatMap((draft) => draft?.text || []).join("\n");
 
+function joinDrafts(earlier, later) {
+  const text = joinTexts(earlier, later);
+  return { ...earlier, ...later, ...(text && { text }) };
+}
+
 /** Show only the drafts of `name`, which is null until one is entered. */
 export function selectDraftAuthor(name) {
   if ((name ?? NO_AUTHOR) === author) return;
@@ -26,10 +31,23 @@ export function selectDraftAuthor(name) {
   draftsByAuthor.delete(NO_AUTHOR);
   author = name ?? NO_AUTHOR;
   edited = new Map(draftsByAuthor.get(author));
+  adoptDrafts(adopted);
+}
+
+export const getDraftAuthor = () => author;
+
+/** Give the drafts that were typed under `name` to the current author. */
+export function adoptDraftsOf(name) {
+  if (name === author) return;
+  const adopted = draftsByAuthor.get(name) ?? [];
+  draftsByAuthor.delete(name);
+  adoptDrafts(adopted);
+}
+
+function adoptDrafts(adopted) {
   for (const [key, draft] of adopted) {
-    const text = joinTexts(edited.get(key), draft);
-    const isJoined = edited.get(key)?.text && key !== "search";
-    const joined = isJoined ? { ...draft, text } : draft;
+    const isJoined = edited.has(key) && key !== "search";
+    const joined = isJoined ? joinDrafts(edited.get(key), draft) : draft;
     if (isJoined) joinedParts.set(joined, [edited.get(key), draft]);
     edited.set(key, joined);
   }
@@ -63,9 +81,11 @@ export function deleteDraft(key) {
 
 export const isEdited = (key) => edited.has(key);
 
-/** Return `[key, draft]` for each form in which the operator has typed a text or a name. */
+const isTyped = (value) => typeof value === "string" && value.trim() !== "";
+
+/** Return `[key, draft]` for each form in which the operator has entered anything. */
 export const listUnsentDrafts = (drafts = edited) =>
-  [...drafts].filter(([key, draft]) => key !== "search" && (draft.text ?? draft.name)?.trim());
+  [...drafts].filter(([key, draft]) => key !== "search" && Object.values(draft).some(isTyped));
 
 /** Return the other names under which something has been typed and not sent. */
 export const listOtherDraftAuthors = () =>
@@ -95,20 +115,23 @@ export function finishDraft(key, submitted) {
   else deleteDraft(key);
 }
 
-/** Append the text of the draft `sourceKey`, whose form no longer exists, to that of `key`. */
-export function moveDraftText(sourceKey, key) {
-  if (!edited.has(sourceKey)) return;
-  const text = joinTexts(getDraft(key), getDraft(sourceKey));
+/**
+ * Join the draft `sourceKey`, whose form no longer exists, to that of `key`, whose own fields take
+ * precedence. Return the fields that those displace.
+ */
+export function moveDraft(sourceKey, key) {
+  if (!edited.has(sourceKey)) return {};
+  const [source, target] = [getDraft(sourceKey), getDraft(key)];
+  const kept = Object.fromEntries(Object.entries(target).filter(([, value]) => isTyped(value)));
+  const joined = { ...source, ...kept, text: joinTexts(target, source) };
   deleteDraft(sourceKey);
-  updateDraft(key, { text });
+  updateDraft(key, joined);
+  const isDisplaced = ([name, value]) => name !== "text" && value !== joined[name];
+  return Object.fromEntries(Object.entries(source).filter(isDisplaced));
 }
 
-/** Give the fields of the draft `sourceKey` to that of `key`, whose own take precedence. */
-export function moveDraft(sourceKey, key) {
-  if (!edited.has(sourceKey)) return;
-  updateDraft(key, { ...getDraft(sourceKey), ...getDraft(key) });
-  deleteDraft(sourceKey);
-}
+export const appendDraftText = (key, text) =>
+  updateDraft(key, { text: joinTexts(getDraft(key), { text }) });
 
 export function saveInput({ target }) {
   const key = target.form?.dataset.draft;
@@ -120,7 +143,7 @@ export function restoreDrafts() {
   for (const form of document.querySelectorAll("form[data-draft]")) {
     const draft = getDraft(form.dataset.draft);
     for (const field of form.querySelectorAll("input:not([type=hidden]), textarea, select")) {
-      const value = draft[field.name] ?? "";
+      const value = draft[field.name] ?? field.dataset.stored ?? "";
       if (field.type === "checkbox") field.checked = Boolean(value);
       else if (field.value !== String(value)) field.value = value;
     }

@@ -21,6 +21,8 @@ import {
 } from "./session.js";
 import { enableSound, setSound } from "./sound.js";
 import { changes, expireVerdicts, followOverview, notifyChange, sleep, state } from "./state.js";
+import { confirmUnloadIf, reloadPage } from "./unload.js";
+import { describeUnsentInput } from "./unsent.js";
 import { renderBanner, summarizeSite } from "./views/banner.js";
 import { renderHandover } from "./views/handover.js";
 import { renderHealth } from "./views/health.js";
@@ -103,7 +105,7 @@ function adoptRoute() {
   if (token) {
     storeToken(token);
     history.replaceState(null, "", "#/map");
-    if (state.site || getElement("sign-in").open) location.reload();
+    if (state.site || getElement("sign-in").open) reloadPage();
   }
   const [, view, id] = location.hash.match(/^#\/(\w+)(?:\/([\w.:-]+))?$/) ?? [];
   const isView = Object.hasOwn({ ...PANELS, ...PAGES }, view);
@@ -136,6 +138,7 @@ async function runAction(name, parameters, controls = [], handleSuccess = () => 
 function attachListeners() {
   changes.addEventListener("change", render);
   addEventListener("hashchange", adoptRoute);
+  confirmUnloadIf(() => describeUnsentInput().length > 0);
   for (const type of ["pointerup", "keydown"])
     addEventListener(type, () => enableSound(notifyChange));
   addEventListener("click", rejectUnintendedClick, { capture: true });
@@ -206,7 +209,7 @@ function showRefusal(error) {
   const signOut = error?.headers?.get("X-Sign-Out");
   if (signOut === "own") {
     clearSession();
-    location.reload();
+    reloadPage();
     return;
   }
   if (error === null) {

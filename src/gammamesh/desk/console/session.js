@@ -1,8 +1,16 @@
 // This tab's session. The desks hold its name and its sign-out, so all tabs follow those.
 
 import { requestJson, resolvePeerUrl, SESSION_KEY } from "./api.js";
-import { deleteAllDrafts, selectDraftAuthor } from "./drafts.js";
+import { requireConfirmation, showToast } from "./dialogs.js";
+import {
+  adoptDraftsOf,
+  deleteAllDrafts,
+  getDraftAuthor,
+  listOtherDraftAuthors,
+  selectDraftAuthor,
+} from "./drafts.js";
 import { notifyChange, sleep, state } from "./state.js";
+import { reloadPage } from "./unload.js";
 
 /** A token that has yet to be exchanged for a session's, and a session's that has yet to end. */
 const [TOKEN_KEY, ENDING_KEY] = ["token", "ending-session"];
@@ -12,6 +20,8 @@ const REQUEST_TIMEOUT_MS = 5000;
 const RETRY_INTERVAL_MS = 1000;
 const COOKIE_LIFETIME_S = 365 * 86_400;
 let loadCount = 0;
+/** The name under which this tab used the shared token, until its first load with another one. */
+let sharedTokenAuthor = null;
 
 const parseSession = (token) => {
   const [credential, browser] = (token ?? "").split(".");
@@ -29,9 +39,10 @@ const readBrowserId = () => document.cookie.match(/gammamesh-browser=([0-9a-f-]{
 export const storeToken = (token) => sessionStorage.setItem(TOKEN_KEY, token);
 export const hasToken = () => [TOKEN_KEY, SESSION_KEY].some((key) => sessionStorage.getItem(key));
 
+/** The drafts stay, hidden until their author signs in again. */
 export function clearSession() {
   for (const key of [TOKEN_KEY, SESSION_KEY]) sessionStorage.removeItem(key);
-  deleteAllDrafts();
+  selectDraftAuthor(null);
 }
 
 /** Exchange a stored token for a session. Another token is another person, with other drafts. */
@@ -41,7 +52,10 @@ export async function startSession() {
   const body = { browser: storeBrowserId(readBrowserId() ?? crypto.randomUUID()) };
   const session = (await requestJson("api/session", { body, token })).token;
   const previous = parseSession(sessionStorage.getItem(SESSION_KEY));
-  if (previous.credential !== parseSession(session).credential) deleteAllDrafts();
+  if (previous.credential !== parseSession(session).credential) {
+    if (previous.credential === "operator") sharedTokenAuthor = getDraftAuthor();
+    selectDraftAuthor(null);
+  }
   sessionStorage.setItem(SESSION_KEY, session);
   sessionStorage.removeItem(TOKEN_KEY);
 }
@@ -58,7 +72,19 @@ export async function loadSession() {
     needsLogin: role === "viewer" && is_admin,
     hasPersonalLogin: !SHARED_CREDENTIALS.includes(credential),
   });
-  selectDraftAuthor(name);
+  // The first login takes the name from the shared token's console, whose text must stay readable.
+  if (!state.needsLogin) selectDraftAuthor(name);
+  if (state.isOperator && listOtherDraftAuthors().includes(sharedTokenAuthor))
+    offerDrafts(sharedTokenAuthor).catch((error) => showToast(error.message));
+  sharedTokenAuthor = null;
+}
+
+/** Nobody can enter `name` again once the site has logins, so its drafts need another author. */
+async function offerDrafts(name) {
+  const consequence = `Text that was typed here under the name ${name} has not been sent. You can continue it as ${state.operator}.`;
+  await requireConfirmation("Keep the unsent text", consequence);
+  adoptDraftsOf(name);
+  notifyChange();
 }
 
 export async function storeOperator(operator) {
@@ -81,6 +107,7 @@ export function openPeer(url) {
 export async function adoptOpenerSession() {
   if (location.hash !== SESSION_FRAGMENT || !window.opener) return;
   clearSession();
+  deleteAllDrafts();
   const session = await new Promise((resolve) => {
     addEventListener("message", ({ source, data }) => {
       if (source === window.opener && data?.session) resolve(data.session);
@@ -100,6 +127,7 @@ export async function signOut() {
   const token = sessionStorage.getItem(SESSION_KEY);
   sessionStorage.setItem(ENDING_KEY, JSON.stringify({ token, urls }));
   clearSession();
+  deleteAllDrafts();
   await finishSignOut();
 }
 
@@ -129,7 +157,7 @@ export async function finishSignOut() {
   setStage("sending");
   for (;;) {
     const { own, isRecorded } = await sendSignOut();
-    if (isRecorded) return own ? location.reload() : setStage("done");
+    if (isRecorded) return own ? reloadPage() : setStage("done");
     setStage("unconfirmed");
     await sleep(RETRY_INTERVAL_MS);
   }

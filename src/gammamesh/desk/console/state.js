@@ -2,6 +2,7 @@
 
 import { requestJson, RequestError, resolvePeerUrl, ResourceCache } from "./api.js";
 import { REACTION_TIME_MS } from "./guard.js";
+import { reloadPage } from "./unload.js";
 
 const CONNECTION_TIMEOUT_MS = 4000;
 const CONFIRMATION_LIFETIME_S = 10;
@@ -151,7 +152,7 @@ async function probePeers() {
 /** A desk may have restarted with a revised plan, or in or out of a drill. */
 async function reloadIfSiteChanged() {
   const site = await requestJson("api/site", { timeoutMs: CONNECTION_TIMEOUT_MS });
-  if (JSON.stringify(site) !== JSON.stringify(state.site)) location.reload();
+  if (JSON.stringify(site) !== JSON.stringify(state.site)) reloadPage();
 }
 
 function adoptOverview(overview) {

@@ -7,14 +7,23 @@ from typing import Literal
 from msgspec import Struct
 
 from gammamesh.desk.incidents.projection import Entry
+from gammamesh.desk.incidents.transitions import assess_incident
 from gammamesh.desk.notifications.report_marks import has_mark
 from gammamesh.desk.service import Desk
+from gammamesh.desk.types.records import Record
 from gammamesh.desk.types.schema import Incident
 
 Category = Literal["operations", "tests", "exercises"]
 Outcome = Literal["threat", "innocent", "false", "accepted", "known_source", "no_disposition"]
 BATCH_SIZE = 500
 """Of the incidents that are read between two turns of the event loop."""
+
+
+class Closing(Struct, frozen=True):
+    """At the Unix time `closed_at`, the signal had ended and the outcome was recorded."""
+
+    closed_at: float
+    closed_by: str | None
 
 
 class IncidentFacts(Struct, frozen=True, kw_only=True):
@@ -45,26 +54,59 @@ async def list_facts(desk: Desk, incidents: Sequence[Incident]) -> list[Incident
     return facts
 
 
+def _list_registrations(incident: Incident) -> list[Record]:
+    """Return the versions of known sources whose authors applied them to `incident`."""
+    ids = {incident.incident, *incident.merged_incidents}
+    return [
+        item
+        for item in incident.related_records
+        if ids.intersection(item.covers or ())
+        or (item.seen and ids.intersection(item.seen.list_incident_ids()))
+    ]
+
+
+def _find_closing_record(entry: Entry) -> Record | None:
+    """Return the record since which the closed `entry` has needed no other to stay closed.
+
+    A later record that only corrects or repeats its outcome is not that record. None means that
+    a known source or an acceptance closed it, which nobody applied to this incident.
+    """
+    incident = entry.incident
+    outcomes = [
+        item
+        for item in incident.records
+        if item.disposition or (item.acceptance and item.id not in incident.void_records)
+    ]
+    has_acceptance = any(item.acceptance for item in outcomes)
+    for index in reversed(range(len(outcomes))):
+        earlier = outcomes[:index]
+        is_accepted = entry.assessment.is_accepted and (
+            not has_acceptance or any(item.acceptance for item in earlier)
+        )
+        if assess_incident(entry.evidence, earlier, is_accepted).state != "closed":
+            return outcomes[index]
+    return next(iter(_list_registrations(incident)), None)
+
+
+def find_closing(desk: Desk, entry: Entry) -> Closing | None:
+    """Return when and by whom `entry` was closed, or None while it is open."""
+    incident, histories = entry.incident, entry.evidence.histories
+    if incident.state != "closed":
+        return None
+    start_s = min(item.intervals[0].start_s for item in histories)
+    end_s = max(item.source.last_s if item.is_active else item.end_s for item in histories)
+    duration_s = max(0.0, end_s - start_s) / desk.clock.speed
+    ended_at = min(incident.opened_at + duration_s, max(incident.opened_at, incident.updated_at))
+    if (record := _find_closing_record(entry)) is None:
+        return Closing(ended_at, None)
+    return Closing(max(ended_at, record.created_at), record.operator)
+
+
 def _build_facts(desk: Desk, entry: Entry) -> IncidentFacts:
     """Times are those of decisions and records, not of their arrival, so all desks agree."""
-    incident = entry.incident
+    incident, closing = entry.incident, find_closing(desk, entry)
     ids, records = (incident.incident, *incident.merged_incidents), incident.records
-    responses = [item for item in records + incident.related_records if item.seen is not None]
-    closings = [
-        item
-        for item in records
-        if (item.disposition or item.acceptance) and item.id not in incident.void_records
-    ]
-    closing_delay_s = None
-    if incident.state == "closed":
-        histories = entry.evidence.histories
-        start_s = min(item.intervals[0].start_s for item in histories)
-        end_s = max(item.source.last_s if item.is_active else item.end_s for item in histories)
-        delays_s = (item.created_at - incident.opened_at for item in closings)
-        duration_s = (end_s - start_s) / desk.clock.speed
-        closing_delay_s = max(
-            [0.0, min(duration_s, incident.updated_at - incident.opened_at), *delays_s]
-        )
+    responses = [item for item in records if item.seen] + _list_registrations(incident)
     category: Category = "tests" if incident.cause == "test" else "operations"
     return IncidentFacts(
         incident=incident,
@@ -74,10 +116,10 @@ def _build_facts(desk: Desk, entry: Entry) -> IncidentFacts:
         is_dispatched=any(item.kind == "dispatch" for item in records),
         acknowledgement_delay_s=_compute_delay_s(incident, [r.created_at for r in responses]),
         arrival_delay_s=_compute_delay_s(
-            incident, [item.created_at for item in records if item.kind == "on_scene"]
+            incident, [r.reported_at or r.created_at for r in records if r.kind == "on_scene"]
         ),
-        closing_delay_s=closing_delay_s,
-        closed_by=closings[-1].operator if closings and closing_delay_s is not None else None,
+        closing_delay_s=closing.closed_at - incident.opened_at if closing else None,
+        closed_by=closing.closed_by if closing else None,
     )
 
 

@@ -104,6 +104,7 @@ class Record(Struct, frozen=True, kw_only=True, omit_defaults=True):
     `while_quiet` and `peak_strength_cps`, from which `migration.py` derives their `seen`.
     `dispatch` is the id of the patrol's link that a record issues or ends, with its call sign as
     `patrol`, or through which it was made. An `attachment_copy` has a digest as its `subject`.
+    `reported_at` is when a patrol made a report that reached a desk only at `created_at`.
     A disposition may have FINDING_FIELDS. An `escalation` or a `drill` `covers` its incident.
     """
 
@@ -134,6 +135,7 @@ class Record(Struct, frozen=True, kw_only=True, omit_defaults=True):
     container: Name | None = None
     dispatch: str | None = None
     patrol: str | None = None
+    reported_at: float | None = None
     attachment: Attachment | None = None
     identification: IncidentIdentification | None = None
     while_quiet: bool = False

@@ -1,27 +1,47 @@
 // The patrol's page. Its own position leaves the phone only with On scene.
 
 import { html, updateChildren } from "../dom.js";
-import { formatMeters, formatPosition, formatSize, formatTime } from "../format.js";
-import { addPeerUrls, preferCurrentDesk, requestPatrol } from "./connection.js";
+import { formatDuration, formatMeters, formatPosition, formatSize, formatTime } from "../format.js";
+import { confirmUnloadIf, reloadPage } from "../unload.js";
+import {
+  addPeerUrls,
+  LINK_ID,
+  preferCurrentDesk,
+  REFUSAL_STATUSES,
+  requestPatrol,
+} from "./connection.js";
 import { moveToward } from "./geometry.js";
-import { renderSituation } from "./situation.js";
+import {
+  addReport,
+  computeFileKey,
+  entries,
+  listUnsentEntries,
+  outboxEvents,
+  queueEntry,
+  removeEntry,
+  restoreReports,
+  sendQueuedReports,
+} from "./outbox.js";
+import { getStaleFixAgeS, renderSituation } from "./situation.js";
 
-const { button, div, h1, h2, p, span } = html;
+const { a, button, div, h1, h2, p, span } = html;
 const RENDER_INTERVAL_MS = 1000;
 const MIN_POLL_INTERVAL_MS = 100;
 const RETRY_INTERVAL_MS = 1000;
 /** An incident can reopen, and its link with it. */
 const REFUSED_POLL_INTERVAL_MS = 10_000;
 const SILENCE_TIMEOUT_S = 5;
-const REFUSAL_STATUSES = [401, 410];
-const DRAFT_KEY = `patrol-note:${location.hash.slice(-12)}`;
+const ON_SCENE_PATH = "/on-scene";
+const DRAFT_KEY = `patrol-note:${LINK_ID}`;
 
 const getElement = (id) => document.getElementById(id);
 const form = getElement("report");
 const noteField = form.querySelector("textarea");
 const state = { view: null, updateTime: 0, failure: null, fix: {} };
-/** The reports that no desk has confirmed: `{ label, path, body, key, error }`. */
-const unsentReports = new Set();
+const storeNote = () => localStorage.setItem(DRAFT_KEY, noteField.value);
+const findOnSceneRecord = () => state.view?.records.findLast(({ kind }) => kind === "on_scene");
+const findOnSceneEntry = () => listUnsentEntries().find(({ report }) => report.path === ON_SCENE_PATH);
+const formatReportTime = (record) => formatTime(record.reported_at ?? record.created_at);
 
 function render() {
   const { view, failure, fix } = state;
@@ -40,7 +60,8 @@ function render() {
   // An unsent note stays on the screen, so that it can be read out to the desk.
   form.hidden = !view?.patrol || (isRefused && !noteField.value);
   for (const control of form.querySelectorAll("button, input")) control.disabled = isRefused;
-  updateChildren(getElement("outcome"), [...unsentReports].map(renderUnsentReport));
+  updateChildren(getElement("outcome"), [...entries].map(renderUnsentReport));
+  getElement("on-scene").textContent = describeOnScene();
   const records = isRefused ? [] : (view?.records ?? []);
   updateChildren(
     getElement("reports"),
@@ -49,92 +70,117 @@ function render() {
   );
 }
 
-function renderUnsentReport({ label, key, error, canRetry }) {
+function describeOnScene() {
+  const record = findOnSceneRecord();
+  if (findOnSceneEntry()) return "On scene: not yet confirmed";
+  return record ? `On scene since ${formatReportTime(record)}` : "On scene";
+}
+
+function renderUnsentReport({ report, status, message, isStored }) {
+  const isWaiting = status === "sending" || !message;
+  const renderButton = (command, text) => button({ "data-command": command }, text);
   return div(
-    { class: `notice ${error ? "warning" : "quiet"}`, "data-key": key },
-    error ? `${label}: ${error}` : `${label}: sending…`,
-    error &&
+    { class: `notice ${isWaiting ? "quiet" : "warning"}`, "data-key": report.key },
+    `${report.label}: ${isWaiting ? "sending…" : message}`,
+    !isWaiting && status === "queued" && " This page keeps trying while it is open.",
+    isStored === false && " The phone could not store it, so do not close or reload this page.",
+    report.text && p(report.text),
+    !isWaiting &&
       div(
         { class: "buttons" },
-        canRetry && button({ "data-retry": key }, "Send again"),
-        button({ "data-dismiss": key }, "Dismiss"),
+        status === "refused" && isStored !== undefined && renderButton("retry", "Send again"),
+        report.file && status !== "received" && renderButton("save", "Save"),
+        renderButton("remove", status === "received" ? "Dismiss" : "Discard"),
       ),
   );
 }
 
-function renderRecord({ created_at, kind, text, attachment }) {
+function renderRecord(record) {
+  const { kind, text, attachment } = record;
   const description = attachment ? `${attachment.name} (${formatSize(attachment.size)})` : text;
   return div(
     { class: "record" },
-    span({ class: "muted" }, formatTime(created_at)),
-    p(kind === "on_scene" ? `On scene. ${text}` : description),
+    span({ class: "muted" }, formatReportTime(record)),
+    p(kind === "on_scene" ? `On scene. ${text ?? ""}` : description),
   );
 }
 
 /** With `query`, the desk answers on the incident's next update, or after 1 s. */
 async function loadView(query = "") {
   try {
-    const view = await requestPatrol(query);
+    const view = await requestPatrol(() => query);
     addPeerUrls(view.peer_urls);
     if (!view.is_current) preferCurrentDesk();
+    if (view.patrol && !state.view) restoreReports(({ incident }) => incident === nameIncident(view));
     Object.assign(state, { view, updateTime: Date.now(), failure: null });
+    sendQueuedReports();
   } catch (error) {
     if (error.status || !REFUSAL_STATUSES.includes(state.failure?.status)) state.failure = error;
   }
   render();
 }
 
-/** A report that fails stays listed with its key, so sending it again stores it once. */
-async function sendReport(report) {
-  unsentReports.add(Object.assign(report, { error: null }));
-  report.key ??= crypto.randomUUID();
-  render();
-  try {
-    const { warning } = await requestPatrol(report.path, report);
-    report.handleSuccess?.();
-    if (warning) Object.assign(report, { error: `Received. ${warning}`, canRetry: false });
-    else unsentReports.delete(report);
-    await loadView();
-  } catch (error) {
-    const canRetry = !(error.status < 500) || error.status === 408;
-    const outcome = canRetry ? "Not confirmed." : "Not sent.";
-    Object.assign(report, { error: `${outcome} ${error.message}`, canRetry });
-    render();
-  }
+const nameIncident = ({ site_name, incident }) => `${site_name} ${incident}`;
+
+/** The outcome is below the form, so a small screen has to scroll to it. */
+function submitReport(fields, refusal) {
+  const stored = addReport({ ...fields, incident: nameIncident(state.view) }, refusal);
+  getElement("outcome").scrollIntoView({ block: "nearest" });
+  return stored;
 }
 
-/** Another tap repeats the unconfirmed report that `isSame` selects, or does nothing meanwhile. */
-function sendOnce(report, isSame) {
-  const earlier = [...unsentReports].find(isSame);
-  if (!earlier || earlier.error) sendReport(earlier ?? report);
+function describeFix(fix) {
+  if (!fix.coords) return "";
+  const position = `${formatPosition(fix.coords)}, within ${formatMeters(fix.coords.accuracy)}`;
+  const ageS = getStaleFixAgeS(fix);
+  if (ageS === null) return `At ${position}`;
+  return `No current position. The last one was ${formatDuration(ageS)} old: ${position}`;
 }
 
 function sendOnScene() {
-  const { coords } = state.fix;
-  const text = coords ? `At ${formatPosition(coords)}, within ${formatMeters(coords.accuracy)}` : "";
-  const report = { label: "On scene", path: "/on-scene", body: JSON.stringify({ text }) };
-  sendOnce(report, ({ path }) => path === report.path);
+  const [entry, record] = [findOnSceneEntry(), findOnSceneRecord()];
+  if (entry) return entry.status === "sending" || queueEntry(entry);
+  const question = "The desk already has your On scene. Send it again, with your present position?";
+  if (record && !confirm(question)) return;
+  submitReport({ label: "On scene", path: ON_SCENE_PATH, text: describeFix(state.fix) });
 }
 
-function sendNote() {
+/** The text moves from the field to the outbox, so an edit of the field cannot repeat it. */
+async function sendNote() {
   const text = noteField.value;
   if (!text.trim()) return noteField.focus();
-  const handleSuccess = () => {
-    if (noteField.value.startsWith(text)) noteField.value = noteField.value.slice(text.length);
-    sessionStorage.setItem(DRAFT_KEY, noteField.value);
-  };
-  const report = { label: "Note", path: "/notes", body: JSON.stringify({ text }), handleSuccess };
-  sendOnce(report, ({ body }) => body === report.body);
+  noteField.value = "";
+  await submitReport({ label: "Note", path: "/notes", text });
+  storeNote();
 }
 
-function sendFile(file) {
-  const path = `/attachments?${new URLSearchParams({ name: file.name })}`;
+async function sendFile(chosen) {
   const limit = state.view.max_attachment_size;
-  if (file.size <= limit) return sendReport({ label: file.name, path, body: file });
-  const error = `Not sent. It exceeds the limit of ${formatSize(limit)} for a file.`;
-  unsentReports.add({ label: file.name, key: crypto.randomUUID(), error });
-  render();
+  const fields = { label: chosen.name, path: "/attachments" };
+  if (chosen.size > limit)
+    return submitReport(fields, `Not sent. It exceeds the limit of ${formatSize(limit)} for a file.`);
+  try {
+    // The chosen file may be a camera's temporary one, so the outbox gets a copy.
+    const file = new File([await chosen.arrayBuffer()], chosen.name, { type: chosen.type });
+    return await submitReport({ ...fields, file, key: await computeFileKey(file) });
+  } catch (error) {
+    return submitReport(fields, `Not sent. The phone cannot read it: ${error.message}`);
+  }
 }
+
+const entryCommands = {
+  retry: queueEntry,
+  save({ report: { file } }) {
+    const href = URL.createObjectURL(file);
+    a({ href, download: file.name }).click();
+    URL.revokeObjectURL(href);
+  },
+  remove(entry) {
+    const hasContent = entry.isStored !== undefined;
+    if (!hasContent || confirm(`${entry.report.label} has not reached the desk. Discard it?`))
+      removeEntry(entry);
+  },
+};
 
 /** For an exercise whose site is not where the phone is. */
 function simulateStep() {
@@ -154,27 +200,35 @@ const keepScreenOn = () => navigator.wakeLock?.request().catch(() => {});
 function attachListeners() {
   document.addEventListener("visibilitychange", keepScreenOn);
   addEventListener("click", ({ target }) => "simulate" in target.dataset && simulateStep());
-  addEventListener("hashchange", () => location.reload());
+  addEventListener("hashchange", reloadPage);
+  confirmUnloadIf(() => listUnsentEntries().some(({ isStored }) => isStored !== undefined));
+  outboxEvents.addEventListener("change", render);
+  outboxEvents.addEventListener("receipt", ({ detail: record }) => {
+    const { view } = state;
+    if (view && !view.records.some(({ id }) => id === record.id)) view.records.push(record);
+    render();
+  });
   getElement("on-scene").addEventListener("click", ({ detail }) => detail > 1 || sendOnScene());
   form.addEventListener("submit", (event) => {
     event.preventDefault();
     sendNote();
   });
-  noteField.addEventListener("input", () => sessionStorage.setItem(DRAFT_KEY, noteField.value));
-  form.querySelector("[type=file]").addEventListener("change", ({ target }) => {
-    for (const file of target.files) sendFile(file);
+  noteField.addEventListener("input", storeNote);
+  form.querySelector("[type=file]").addEventListener("change", async ({ target }) => {
+    const files = [...target.files];
     target.value = "";
+    for (const file of files) await sendFile(file);
   });
-  getElement("outcome").addEventListener("click", ({ target: { dataset } }) => {
-    const report = [...unsentReports].find(({ key }) => key === (dataset.retry ?? dataset.dismiss));
-    if (dataset.retry) sendReport(report);
-    else if (unsentReports.delete(report)) render();
+  getElement("outcome").addEventListener("click", ({ target }) => {
+    const key = target.closest("[data-key]")?.dataset.key;
+    const entry = [...entries].find(({ report }) => report.key === key);
+    if (entry) entryCommands[target.dataset.command]?.(entry);
   });
 }
 
 function watchPosition() {
-  const handleFix = ({ coords }) => {
-    state.fix = { coords, receivedTime: Date.now() };
+  const handleFix = ({ coords, timestamp }) => {
+    state.fix = { coords, measuredTime: timestamp };
     render();
   };
   const handleError = ({ code }) => {
@@ -187,8 +241,9 @@ function watchPosition() {
   return navigator.geolocation.watchPosition(handleFix, handleError, { enableHighAccuracy: true });
 }
 
-noteField.value = sessionStorage.getItem(DRAFT_KEY) ?? "";
+noteField.value = localStorage.getItem(DRAFT_KEY) ?? "";
 attachListeners();
+await restoreReports(({ link }) => link === LINK_ID);
 keepScreenOn();
 const watchId = watchPosition();
 const sleep = (delayMs) => new Promise((resolve) => setTimeout(resolve, delayMs));

@@ -20,7 +20,13 @@ const ARROW_PATH = "M0 0V-34M-7 -25L0 -34L7 -25";
 const MAX_DISTANCE_M = 100_000;
 const MAX_FIX_AGE_S = 30;
 
-/** `fix` is `{ coords, receivedTime }` or `{ error }`. `silenceS` is set while no desk answers. */
+/** Return the age of a position that may no longer be the phone's, or null for a current one. */
+export function getStaleFixAgeS({ measuredTime, error, isSimulated }) {
+  const ageS = (Date.now() - measuredTime) / 1000;
+  return !isSimulated && (error || ageS > MAX_FIX_AGE_S) ? ageS : null;
+}
+
+/** `fix` is `{ coords, measuredTime }` or `{ error }`. `silenceS` is set while no desk answers. */
 export function renderSituation(view, fix, silenceS) {
   const isLocated = view.latitude !== null;
   const isNear = fix.coords && Math.hypot(...computeOffsetM(fix.coords, view)) <= MAX_DISTANCE_M;
@@ -73,7 +79,8 @@ function listWarnings(view, silenceS) {
   ].filter(Boolean);
 }
 
-function renderGuidance(view, { coords, receivedTime, error, isSimulated }) {
+function renderGuidance(view, fix) {
+  const { coords, error } = fix;
   if (view.latitude === null)
     return p({ class: "notice quiet" }, "This site has no map projection, so there is no bearing.");
   if (!coords) return p({ class: "notice warning" }, error ?? "Waiting for your position…");
@@ -83,13 +90,12 @@ function renderGuidance(view, { coords, receivedTime, error, isSimulated }) {
     return p({ class: "notice warning" }, `You are over ${MAX_DISTANCE_M / 1000} km away.`);
   const isInside = distanceM <= view.radius_m;
   const way = `${formatInteger(distanceM)} m · ${formatBearing(computeBearingDeg(offsetM))}`;
-  const fixAgeS = (Date.now() - receivedTime) / 1000;
+  const fixAgeS = getStaleFixAgeS(fix);
   return div(
     { id: "guidance", class: isInside && "alarm" },
     strong(isInside ? "Inside the circle" : way),
     p({ class: "muted" }, `${isInside ? `${way} to` : "To"} its center, from true north`),
-    !isSimulated &&
-      (error || fixAgeS > MAX_FIX_AGE_S) &&
+    fixAgeS !== null &&
       p({ class: "notice warning" }, `Your position is ${formatDuration(fixAgeS)} old.`),
   );
 }

@@ -2,7 +2,8 @@
 
 import { html } from "../dom.js";
 import { formatSize } from "../format.js";
-import { resources, state } from "../state.js";
+import { findIncident, resources, state } from "../state.js";
+import { describeUpload, unsentFiles } from "../unsent.js";
 import { renderSpectrumChart } from "./charts.js";
 import { getGuardAttributes, renderDownloadButton, renderResource } from "./parts.js";
 
@@ -37,6 +38,25 @@ function renderSpectra({ sha256 }) {
     spectra.length > 0 && renderSpectrumChart(spectra),
     class_text && p(class_text),
   ]);
+}
+
+export function renderUnsentFiles(incident) {
+  const renderButton = (action, { key }, text) =>
+    button({ "data-action": action, "data-upload": key, ...getGuardAttributes(action + key) }, text);
+  return [...unsentFiles]
+    .filter((upload) => findIncident(upload.incident, [incident]))
+    .map((upload) =>
+      div(
+        { class: `notice unsent ${upload.error ? "warning" : "quiet"}`, "data-key": upload.key },
+        describeUpload(upload),
+        upload.error &&
+          div(
+            { class: "buttons" },
+            renderButton("resendFile", upload, "Send again"),
+            renderButton("discardFile", upload, "Discard"),
+          ),
+      ),
+    );
 }
 
 export function renderFileButtons({ incident: id }) {

@@ -6,6 +6,7 @@ import { getDraft } from "../drafts.js";
 import { state } from "../state.js";
 
 const { form, input, label, option, select } = html;
+const FIELD_NAMES = ["cause", "nuclide", "dose_rate_usv_h", "container"];
 /** A comma before three digits may separate thousands or decimals, so it is refused. */
 const DOSE_RATE_PATTERN = /^(?![1-9]\d{0,2},\d{3}$)\d*[.,]?\d+$/;
 
@@ -16,34 +17,47 @@ export function describeFinding({ cause, nuclide, dose_rate_usv_h, container }) 
   return parts.filter(Boolean).join(", ");
 }
 
-/** Return the fields of a disposition that the operator has filled in for the incident `id`. */
-export function readFinding(id) {
-  const entries = Object.entries(getDraft(`finding:${id}`));
-  const finding = Object.fromEntries(
-    entries.map(([name, text]) => [name, text.trim()]).filter(([, text]) => text),
-  );
-  const { dose_rate_usv_h: text } = finding;
-  if (text === undefined) return finding;
+/** Return the typed fields of a finding's `draft`, whether or not they are valid. */
+export function describeFindingDraft(draft) {
+  const texts = FIELD_NAMES.map((name) => [name, draft[name]?.trim() || null]);
+  return describeFinding(Object.fromEntries(texts));
+}
+
+function parseDoseRate(text) {
   if (!DOSE_RATE_PATTERN.test(text))
     throw new RequestError('"Dose rate" must be a number such as 0.35 or 1500.');
-  return { ...finding, dose_rate_usv_h: Number(text.replace(",", ".")) };
+  return Number(text.replace(",", "."));
+}
+
+/** Return what the form shows: the recorded finding with the operator's edits. Empty is null. */
+export function readFinding(incident, disposition) {
+  const draft = getDraft(`finding:${incident.incident}`);
+  // The cause that was given for an all-clear does not explain a threat.
+  const isEscalation = disposition === "threat" && ["false", "innocent"].includes(incident.disposition);
+  const readField = (name) => {
+    if (!(name in draft)) return name === "cause" && isEscalation ? null : incident[name];
+    const text = draft[name].trim();
+    return text && name === "dose_rate_usv_h" ? parseDoseRate(text) : text || null;
+  };
+  return Object.fromEntries(FIELD_NAMES.map((name) => [name, readField(name)]));
 }
 
 /** It is a form of its own, so that sending a note does not clear it. */
-export function renderFindingFields({ incident: id }) {
+export function renderFindingFields(incident) {
   const causes = Object.entries(state.site.incident_cause_labels);
+  const getAttributes = (name) => ({ name, "data-stored": incident[name] });
   return form(
-    { class: "field-grid finding", "data-draft": `finding:${id}` },
+    { class: "field-grid finding", "data-draft": `finding:${incident.incident}` },
     label(
       "Cause",
       select(
-        { name: "cause" },
+        getAttributes("cause"),
         option({ value: "" }, "Not stated"),
         causes.map(([value, text]) => option({ value }, text)),
       ),
     ),
-    label("Nuclide", input({ name: "nuclide", maxlength: 80 })),
-    label("Dose rate (µSv/h)", input({ name: "dose_rate_usv_h", inputmode: "decimal" })),
-    label("Container or plate", input({ name: "container", maxlength: 80 })),
+    label("Nuclide", input({ ...getAttributes("nuclide"), maxlength: 80 })),
+    label("Dose rate (µSv/h)", input({ ...getAttributes("dose_rate_usv_h"), inputmode: "decimal" })),
+    label("Container or plate", input({ ...getAttributes("container"), maxlength: 80 })),
   );
 }

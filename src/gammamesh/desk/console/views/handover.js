@@ -2,9 +2,9 @@
 
 import { listConditions } from "../attention.js";
 import { html } from "../dom.js";
-import { listUnsentDrafts } from "../drafts.js";
 import { formatDateTime, formatEvidenceAge } from "../format.js";
 import { resources, state } from "../state.js";
+import { listUnsentEntries } from "../unsent.js";
 import { describeUnverified } from "./background.js";
 import { renderIdList } from "./health.js";
 import {
@@ -29,7 +29,6 @@ import { listConflicts, renderConflict, renderRecord } from "./records.js";
 
 const { a, article, div, form, h1, p, textarea } = html;
 const MAX_ID_COUNT = 60;
-const DRAFT_VIEWS = { respond: "incident", dispatch: "dispatch", register: "register", edit: "edit" };
 
 const loadHandover = () => resources.get("api/handover", state.overview.revision);
 
@@ -93,13 +92,10 @@ function listHandoverRecords({ records }) {
 
 /** The incident or registration of a draft may have ended, so that no other page leads to it. */
 function renderUnsentText() {
-  const renderLink = ([key, draft]) => {
-    const [form, id] = key.split(/:(.*)/);
-    const route = form in DRAFT_VIEWS ? [DRAFT_VIEWS[form], id].filter(Boolean).join("/") : "map";
-    return p({ class: "notice warning" }, a({ href: `#/${route}` }, draft.text ?? draft.name));
-  };
-  const drafts = listUnsentDrafts().filter(([key]) => key !== "handover");
-  return drafts.length > 0 && renderSection("Typed here, but not sent", drafts.map(renderLink));
+  const renderLink = ({ text, route }) =>
+    p({ class: "notice warning" }, a({ href: `#/${route}` }, text));
+  const entries = listUnsentEntries().filter(({ route }) => route !== "handover");
+  return entries.length > 0 && renderSection("Typed here, but not sent", entries.map(renderLink));
 }
 
 function renderRegionConditions() {

@@ -1,7 +1,7 @@
 // One incident in full, in the side panel.
 
 import { html } from "../dom.js";
-import { moveDraft, moveDraftText } from "../drafts.js";
+import { appendDraftText, moveDraft } from "../drafts.js";
 import {
   formatCount,
   formatDateTime,
@@ -21,10 +21,10 @@ import {
   resources,
   state,
 } from "../state.js";
-import { renderFileButtons, renderAttachments } from "./attachments.js";
+import { renderFileButtons, renderAttachments, renderUnsentFiles } from "./attachments.js";
 import { renderCountChart, renderEvidenceChart } from "./charts.js";
 import { renderDispatchControl, renderPatrols } from "./dispatch.js";
-import { describeFinding, renderFindingFields } from "./finding.js";
+import { describeFinding, describeFindingDraft, renderFindingFields } from "./finding.js";
 import { renderIdList } from "./health.js";
 import {
   describeHandling,
@@ -64,12 +64,22 @@ const DISPOSITION_BUTTONS = {
 
 let lastLoaded = [];
 
+/** Where two typed findings differ, that of the merged incident goes into the note. */
+function moveMergedDrafts({ incident, merged_incidents }) {
+  for (const id of merged_incidents) {
+    for (const form of ["respond", "dispatch"]) moveDraft(`${form}:${id}`, `${form}:${incident}`);
+    const displaced = describeFindingDraft(moveDraft(`finding:${id}`, `finding:${incident}`));
+    if (displaced) appendDraftText(`respond:${incident}`, `Typed for ${id}: ${displaced}`);
+  }
+}
+
 /** An incident that closes stays as it was until it has loaded, so its form keeps the focus. */
 export function loadIncident(id) {
   const open = findIncident(id);
   const resource = open ? {} : resources.get(`api/incidents/${id}`, state.overview.revision);
   const value = open ?? resource.value ?? findIncident(id, lastLoaded);
   lastLoaded = value ? [value] : [];
+  if (value) moveMergedDrafts(value);
   return { value, error: resource.error };
 }
 
@@ -124,7 +134,12 @@ export function renderIncident(id) {
           renderResponseForm(incident),
         ),
         renderIdentification(incident),
-        renderSection("Files", renderAttachments(incident), renderFileButtons(incident)),
+        renderSection(
+          "Files",
+          renderAttachments(incident),
+          renderUnsentFiles(incident),
+          renderFileButtons(incident),
+        ),
         renderSection("Evidence", renderCharts(incident)),
         renderSection(
           "Decisions",
@@ -211,10 +226,6 @@ function renderResponseForm(incident) {
       DISPOSITION_BUTTONS[value][0],
     );
   const key = `respond:${incident.incident}`;
-  for (const id of incident.merged_incidents) {
-    moveDraftText(`respond:${id}`, key);
-    moveDraft(`finding:${id}`, `finding:${incident.incident}`);
-  }
   return form(
     { "data-submit": "respond", "data-draft": key },
     input({ type: "hidden", name: "id", value: incident.incident }),

@@ -50,6 +50,7 @@ export function renderRecord(record, formatStamp = formatTime, voidCause = null)
     div(
       strong(record.operator),
       ` ${describeAction(record)}`,
+      record.reported_at && ` (made at ${formatStamp(record.reported_at)}, and sent later)`,
       describeFinding(record) && ` (${describeFinding(record)})`,
       voidCause && span({ class: "void-cause warning" }, ` (${VOID_LABELS[voidCause]})`),
       renderReplicationMark(record.id),

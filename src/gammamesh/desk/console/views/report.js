@@ -76,16 +76,18 @@ export function renderReport(id) {
 }
 
 function listHandlingFacts(incident) {
-  const path = `api/incidents/${incident.incident}/escalations`;
-  const escalations = resources.get(path, state.overview.revision);
-  const outcomes = incident.records.filter((record) => record.disposition || record.acceptance);
-  const closedTime = Math.max(incident.updated_at, ...outcomes.map((record) => record.created_at));
+  const load = (name) =>
+    resources.get(`api/incidents/${incident.incident}/${name}`, state.overview.revision);
+  const escalations = load("escalations");
   return [
     escalations.value?.length !== 0 && [
       "Escalated",
       renderResource(escalations, (times) => times.map((time) => div(formatDateTime(time)))),
     ],
-    incident.state === "closed" && ["Closed", formatDateTime(closedTime)],
+    incident.state === "closed" && [
+      "Closed",
+      renderResource(load("closing"), (closing) => closing && formatDateTime(closing.closed_at)),
+    ],
   ];
 }
 
