@@ -119,7 +119,6 @@ def test_a_note_outlasts_a_lost_connection_and_is_stored_once(desk, phone):
     expect(phone.locator("#outcome")).to_contain_text("Not confirmed. No desk answers.")
     expect(phone.locator("#situation")).to_contain_text("No connection to a desk")
     desk.start()
-    phone.get_by_role("button", name="Send again").tap()
     expect(phone.locator("#reports .record p")).to_have_text(["A red van"])
     expect(phone.locator("#outcome")).to_be_empty()
 
