@@ -13,6 +13,6 @@ to the desks alone. A plan without that key falls back on the desk's own link ke
 **Options that lost.** Hiding `token_sha256` from the shared token does not work, because desks copy records with that token. A fourth secret in `credentials.json` would need an edit by hand
 on both desks. The login's token, encrypted inside the session's, needs no new secret, but leaves patrol links open and turns a stolen session into a login.
 
-**Cost.** The upgrade ends all sessions and patrol links, and needs `plan --revise`.
+**Cost.** The upgrade ends all sessions and patrol links, and needs `plan --revise`. An independent check found that nothing said so, and a desk with a peer now lists that as a fault.
 
-**Tests.** The last three of `tests/desk/test_logins.py`, and `test_one_revision_gives_the_desks_a_signing_key`.
+**Tests.** The last four of `tests/desk/test_logins.py`, and `test_one_revision_gives_the_desks_a_signing_key`.

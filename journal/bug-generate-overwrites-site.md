@@ -11,3 +11,5 @@
 **What failed.** The first fix refused every existing file. That broke programs that generate twice in one directory, one of the project's own scripts among them.
 
 **Test.** `test_an_existing_file_is_replaced_only_with_force`.
+
+A second check found that any valid `truth.json` yields itself, so an edited one was replaced. It now also has to be no newer than `counts.npy`.

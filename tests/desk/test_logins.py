@@ -268,3 +268,12 @@ def test_the_shared_token_can_sign_no_session_or_link(create_desk, field):
         desk.http.get("/api/patrol", headers={"Authorization": f"Bearer {item}"}) for item in tokens
     )
     assert [response.status_code for response in responses] == [200, 401, 401]
+
+
+@pytest.mark.parametrize("signing_key", [b"", b"k" * 16])
+def test_a_plan_without_a_signing_key_is_a_fault_of_a_desk_with_a_peer(
+    create_desk, desk, signing_key
+):
+    plan = replace(build_plan(desk_index=1), link_keys={1: b"a" * 16}, signing_key=signing_key)
+    problems = create_desk(plan=plan, peer_urls=(desk.url,)).start().desk.list_problems()
+    assert any("plan --revise" in text for text in problems) == (not signing_key)

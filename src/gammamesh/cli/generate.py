@@ -119,7 +119,11 @@ def _find_foreign_file(directory: Path) -> Path | None:
         names = filecmp.cmpfiles(temporary, directory, _FILE_NAMES, shallow=False)[0]
         first_counts = np.load(directory / "counts.npy", mmap_mode="r")[:1]
         if np.array_equal(first_counts, World(layout.site, scenario).draw_counts(0, 1)):
-            names += "counts.npy", "truth.json"
+            names.append("counts.npy")
+        # Any valid truth.json yields itself, but an edit of it follows the counts, which come last.
+        names = [name for name in names if name != "truth.json"]
+        if (directory / "truth.json").stat().st_mtime <= (directory / "counts.npy").stat().st_mtime:
+            names.append("truth.json")
         paths = [path for path in paths if path.name not in names]
     return next(iter(paths), None)
 

@@ -464,6 +464,15 @@ class Desk:
     def list_problems(self) -> list[str]:
         """Describe the faults of this desk itself."""
         problems = [peer.describe_error() for peer in self.peers if peer.last_error is not None]
+        if (
+            self.peers
+            and self.plan.link_keys
+            and not (self.plan.signing_key or self.options.is_simulated)
+        ):
+            problems.append(
+                "The other desk refuses this desk's sessions and patrol links, because the plan is "
+                "of an earlier release. Run `gammamesh plan --revise`, and install its desk files."
+            )
         if refusals := self.link.describe_refusals(self.clock.get_now()):
             problems.append(f"Nodes of another version ({len(refusals)}): {refusals[0]}")
         if self.webhook is not None and self.webhook.last_error is not None:

@@ -1,3 +1,4 @@
+import os
 from pathlib import Path
 
 import numpy as np
@@ -72,4 +73,13 @@ def test_an_earlier_output_is_replaced_unless_it_was_edited(preset, tmp_path):
         run_command("quiet", tmp_path)
     (tmp_path / "site.csv").write_text((tmp_path / "site.csv").read_text() + "added,1,1,4\n")
     with pytest.raises(InputError, match=r"site\.csv: exists"):
+        run_command("quiet", tmp_path)
+
+
+def test_an_edited_truth_file_is_kept(tmp_path):
+    run_command("source", tmp_path, detectors=9, calibration_s=10)
+    path = tmp_path / "truth.json"
+    path.write_text(path.read_text().replace('"duration_s": 610', '"duration_s": 900'))
+    os.utime(path, (0, path.stat().st_mtime + 1))
+    with pytest.raises(InputError, match=r"truth\.json: exists"):
         run_command("quiet", tmp_path)
