@@ -188,8 +188,12 @@ class KnownSourceRegistry:
             if not any(list_inside_flags(registration.limits, estimates)):
                 continue
             present_at = min(unix_time, left_at)
+            # Older evidence exceeds a version only from its creation on, so escalation starts then.
+            created_at = registration.record.created_at
             found = {
-                f"{registration.limits_id}.{name}": change
+                f"{registration.limits_id}.{name}": change._replace(
+                    received_at=max(change.received_at, created_at)
+                )
                 for name, change in (
                     *self._test_hours(registration, opened_at, present_at),
                     *_test_estimates(registration, estimates),
