@@ -122,7 +122,13 @@ def test_region_without_leader_is_not_clear():
 
 def test_declaring_a_covered_cell_blind_does_not_excuse_clear():
     timeline = build_timeline([EMITTER], [(2000, CLEAR)], classes=(COVERED, BLIND))
-    expected = [("clear over lost coverage", 3180)]
+    expected = [("false clear in the open", 3900), ("clear over lost coverage", 3180)]
+    assert list_violations(invariants.check_false_clears, timeline) == expected
+
+
+def test_declaring_a_slow_cell_blind_does_not_excuse_clear():
+    timeline = build_timeline([EMITTER], [(2000, CLEAR)], classes=(SLOW, BLIND))
+    expected = [("false clear in the open", 3900)]
     assert list_violations(invariants.check_false_clears, timeline) == expected
 
 
