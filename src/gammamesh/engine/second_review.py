@@ -46,7 +46,7 @@ from gammamesh.engine.verdict.table import Condition
 from gammamesh.engine.verdict.unverified import list_strong_starts
 from gammamesh.engine.verdict.verification import Assessment, Verifier
 from gammamesh.model.config.detection import DetectionConfig
-from gammamesh.model.decision import Cause, EndReason
+from gammamesh.model.decision import Cause, EndReason, UnverifiedItem
 from gammamesh.model.site import RegionLayout
 
 MIN_SLOT_EXPOSURE_S = 56
@@ -226,11 +226,26 @@ class SecondReview:
         border = self.incidents.find_border_source()
         if border and border.track and border.id is None:
             return border.track.estimate.point, Cause.POSSIBLE_SOURCE
+        if assessment.suspect_point is not None:
+            is_rain = assessment.cause is Cause.RAIN
+            return assessment.suspect_point, Cause.RAIN if is_rain else Cause.POSSIBLE_SOURCE
         return None
+
+    def build_alarm_assessment(self) -> Assessment:
+        """Return the assessment with the position of all that is suspected beside the incidents."""
+        items = self._list_items(None)
+        point = self.suspicions.find_current(items) or self.assessment.suspect_point
+        return self.assessment._replace(items=items, suspect_point=point)
+
+    def _list_items(self, suspect: Point | None) -> tuple[UnverifiedItem, ...]:
+        last = self.publisher.last
+        logged = last.unverified if last else ()
+        return self.suspicions.list_items(self.assessment.items, logged, suspect)
 
     def build_condition(self) -> Condition:
         suspect, border = self.find_suspect(), self.incidents.find_border_source()
-        assessment, ended = self.assessment, self.publisher.list_ended()
+        items = self._list_items(suspect[0] if suspect else None)
+        assessment, ended = self.assessment._replace(items=items), self.publisher.list_ended()
         is_limit_contradicted = suspect is not None and assessment.is_excluded
         if is_limit_contradicted or border or self.time_s < self.backlog_end_s:
             assessment = assessment._replace(limit_cps=None)

@@ -6,6 +6,9 @@ detector out of the test, and the others must still exclude the source.
 """
 
 import math
+from collections.abc import Sequence
+
+import numpy as np
 
 from gammamesh.engine.arrays import Point, Span
 from gammamesh.engine.background.changes import Change, ChangeKind
@@ -17,8 +20,15 @@ from gammamesh.engine.incidents.lifecycle import Event, Incident, State, Suspici
 from gammamesh.engine.parameters import PARAMETERS
 from gammamesh.engine.state.structures import EngineState
 from gammamesh.engine.tracking.tracker import Tracker
+from gammamesh.engine.verdict.unverified import (
+    ITEM_REACH,
+    MAX_ITEM_COUNT,
+    build_item,
+    find_accepted,
+    find_item,
+)
 from gammamesh.engine.verdict.verification import Verifier
-from gammamesh.model.decision import Cause, Decision, Verdict
+from gammamesh.model.decision import Cause, Decision, UnverifiedItem, Verdict
 from gammamesh.model.status import DetectorFault
 
 MIN_HOLD_S = 60
@@ -42,6 +52,53 @@ class Suspicions:
     def get_newest(self) -> Suspicion | None:
         held = (suspicion for _, suspicion in self._list_held())
         return max(held, key=lambda suspicion: suspicion.last_s, default=None)
+
+    def find_current(self, items: Sequence[UnverifiedItem]) -> Point | None:
+        """Return the newest suspicion outside `items` that no track has been found since.
+
+        The rise of a moving source is a suspicion until its track explains it.
+        """
+        found_s = max((track.found_s for track in self._state.tracks), default=0)
+        held = [item for _, item in self._list_held() if not find_item(items, item.point)]
+        newest = max(held, key=lambda suspicion: suspicion.last_s, default=None)
+        return newest.point if newest and newest.last_s >= found_s else None
+
+    def list_items(
+        self,
+        listed: Sequence[UnverifiedItem],
+        logged: Sequence[UnverifiedItem],
+        suspect: Point | None,
+    ) -> tuple[UnverifiedItem, ...]:
+        """Return `listed`, and a circle for each lasting suspicion that they do not hold.
+
+        The one at the verdict's `suspect` needs none, unless it has one among `logged`. Such a
+        circle stays while the suspicion is near its center, because an operator's finding names it.
+        """
+        radius_m, added = ITEM_REACH * self._geometry.spacing_m, list[UnverifiedItem]()
+        for point, cause, onset, _ in self._list_lasting():
+            known = find_item(logged, point)
+            if find_item((*listed, *added), point) or (point == suspect and not known):
+                continue
+            is_centered = known and math.dist((known.x_m, known.y_m), point) <= radius_m / 2
+            if known and is_centered and not self._is_accepted(point, known.since_s):
+                added.append(known)
+            elif not self._is_accepted(point, onset[0]):
+                added.append(build_item(point, radius_m, onset[0], cause))
+        return *listed, *sorted(added[:MAX_ITEM_COUNT], key=lambda item: (item.since_s, item.x_m))
+
+    def _list_lasting(self) -> list[Suspicion]:
+        """Return those whose evidence has lasted or whose exclusion is overdue, newest first."""
+        lasting = (
+            suspicion
+            for incident, suspicion in self._list_held()
+            if suspicion.last_s >= incident.since_s + MIN_HOLD_S
+            or self._state.time_s >= incident.since_s + PARAMETERS.covered_deadline_s
+        )
+        return sorted(lasting, key=lambda suspicion: -suspicion.last_s)
+
+    def _is_accepted(self, point: Point, onset_s: int) -> bool:
+        acceptances = self._state.acceptances.values()
+        return bool(find_accepted(self._geometry, acceptances, np.array([point]), onset_s)[0])
 
     def update(self, evidence: tuple[Point, Cause] | None, fit: Fit) -> None:
         """Take the `evidence` of a review, and end the suspicions that the review has explained."""

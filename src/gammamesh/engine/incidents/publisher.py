@@ -42,8 +42,8 @@ from gammamesh.model.site import RegionLayout
 COVERAGE_CHANGE = 0.15
 """[spec] A change of the covered or blind fraction by this much repeats a standing `clear`."""
 DETAIL_INTERVAL_S, REASON_INTERVAL_S, UPDATE_INTERVAL_S = 60, 15, 4
-"""[spec] For the radio: the least time between decisions that differ only in coverage, cause or
-items; only in one of `_STANDING_REASONS`; only in an estimate."""
+"""[spec] For the radio: the least time between decisions that differ only in coverage, cause,
+items or an alarm's suspect; only in one of `_STANDING_REASONS`; only in an estimate."""
 SUSPECT_STEP, POSITION_STEP, RADIUS_STEP = 2.0, 0.25, 0.05
 """[spec] In spacings: the least changes of a suspect's position, a source's, and its radius."""
 MIN_STRENGTH_CHANGE, STRENGTH_CHANGE_SIGMAS = 0.3, 2.5
@@ -182,6 +182,7 @@ class Publisher:
         if (reason := reason or self._find_alarm_reason(listed, assessment)) is None:
             return None
         decision = self._build(Verdict.ALARM, reason, None, assessment)
+        decision = replace(decision, suspect_m=_round_point(assessment.suspect_point))
         renewed = self._select_citations(listed)
         listed = [item for item in listed if item.record or item in renewed]
         for index, incident in enumerate(item for item in listed if item.id is None):
@@ -202,8 +203,8 @@ class Publisher:
                 self._build(Verdict.UNDECIDED, reason, assessment.cause, assessment)
             )
         decision = self._build(*choose_verdict(condition), assessment)
-        if suspect is not None and decision.reason is Reason.SUSPECT:
-            decision = replace(decision, suspect_m=(round(suspect[0], 2), round(suspect[1], 2)))
+        if decision.reason is Reason.SUSPECT:
+            decision = replace(decision, suspect_m=_round_point(suspect))
         last = None if self.is_alarm else self.last
         is_material = last is None or self._is_material(last, decision, self._state.time_s)
         return self._commit(decision) if is_material else None
@@ -234,12 +235,9 @@ class Publisher:
         is_due = time_s >= last.time_s + interval_s and any(
             self._has_changed(item) and self._can_renew(item) for item in listed
         )
-        old_items, new_items = (
-            [item for item in items if item.cause is Cause.POSSIBLE_SOURCE]
-            for items in (last.unverified, assessment.items)
-        )
         if time_s >= last.time_s + DETAIL_INTERVAL_S:
-            is_due = is_due or not _are_same_items(old_items, new_items)
+            is_due |= not _are_same_items(last.unverified, assessment.items)
+            is_due |= not self._is_same_suspect(last.suspect_m, assessment.suspect_point)
         return Reason.INCIDENT_UPDATED if is_due else None
 
     def _is_frozen(self, incident: Incident) -> bool:
@@ -344,6 +342,11 @@ class Publisher:
         extended = CitedReadings(slots, first_s, np.concatenate([earlier, counts]))
         return extended.limit_gaps(MAX_GAP_COUNT, end_s).trim() or citation
 
+    def _is_same_suspect(self, before: Point | None, after: Point | None) -> bool:
+        if before is None or after is None:
+            return before == after
+        return math.dist(before, after) <= SUSPECT_STEP * self._layout.spacing_m
+
     def _is_material(self, last: Decision, decision: Decision, time_s: int) -> bool:
         if decision.reason is not last.reason:
             is_detail = decision.verdict is last.verdict and last.reason in _STANDING_REASONS
@@ -359,10 +362,8 @@ class Publisher:
                 and last.reason is Reason.SIGNAL_LOST
                 and time_s < last.time_s + PARAMETERS.covered_deadline_s
             )
-        if decision.suspect_m is not None and last.suspect_m is not None:
-            distance_m = math.dist(decision.suspect_m, last.suspect_m)
-            if distance_m > SUSPECT_STEP * self._layout.spacing_m:
-                return True
+        if not self._is_same_suspect(last.suspect_m, decision.suspect_m):
+            return True
         coverage_change = max(
             abs(decision.covered_fraction - last.covered_fraction),
             abs(decision.blind_fraction - last.blind_fraction),
@@ -372,6 +373,10 @@ class Publisher:
             or decision.cause is not last.cause
             or not _are_same_items(last.unverified, decision.unverified)
         )
+
+
+def _round_point(point: Point | None) -> Point | None:
+    return None if point is None else (round(point[0], 2), round(point[1], 2))
 
 
 def _are_same_items(before: Sequence[UnverifiedItem], after: Sequence[UnverifiedItem]) -> bool:

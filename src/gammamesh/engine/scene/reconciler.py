@@ -63,7 +63,7 @@ from gammamesh.engine.scene.seeding import (
     seed_components,
 )
 from gammamesh.engine.scene.state import SceneState
-from gammamesh.engine.scene.suspects import update_items
+from gammamesh.engine.scene.suspects import is_overdue, update_items
 from gammamesh.engine.scene.timing_priors import NEAR_S
 from gammamesh.engine.scene.window import Window
 from gammamesh.engine.tables import Tables
@@ -571,6 +571,7 @@ class Reconciler:
         """Find the sources that other ones hide, and that lack a track or a little evidence.
 
         One that shares the circle of another's track is among them, so its item says that.
+        Beside a moving source, one may be that source's misfit until its alarm is overdue.
         """
         confirmation, state = self._confirmation, self._state
         unlisted = [c for c in result.scene if c.is_active_source and not c.key]
@@ -598,7 +599,7 @@ class Reconciler:
             for source in unlisted
             if confirmation.is_among_detectors(result, source)
             and (len(source.changes) > 1 or confirmation.is_overlapped(result, source))
-            and not confirmation.may_be_passing(result, source)
+            and (is_overdue(state, source) or not confirmation.may_be_passing(result, source))
             and all(math.dist(point, source.point) > reach_m for point in live)
         ]
         update_items(self._tables.geometry, state, self.suspects)

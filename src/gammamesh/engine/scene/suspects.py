@@ -18,6 +18,10 @@ def is_near_region(geometry: Geometry, point: Point) -> bool:
     return geometry.get_distance_outside_m(point) < geometry.spacing_m / 2
 
 
+def is_overdue(state: EngineState, source: Component) -> bool:
+    return state.time_s >= source.changed_s + DEADLINE_S
+
+
 def update_items(geometry: Geometry, state: EngineState, suspects: list[Component] | None) -> None:
     """List those of `suspects` whose alarm is overdue.
 
@@ -27,8 +31,7 @@ def update_items(geometry: Geometry, state: EngineState, suspects: list[Componen
     items, reach_m = state.scene.items, ITEM_REACH * geometry.spacing_m
     for source in suspects or ():
         is_new = all(math.dist(item.point, source.point) >= reach_m for item in items)
-        is_overdue = state.time_s >= source.changed_s + DEADLINE_S
-        if is_new and is_overdue and is_near_region(geometry, source.point):
+        if is_new and is_overdue(state, source) and is_near_region(geometry, source.point):
             strength_cps = math.exp(source.log_levels[-1])
             items.append(LongTermExcess(source.point, strength_cps, source.changed_s))
     standing = [track for track in state.tracks if track.state is TrackState.STANDING]

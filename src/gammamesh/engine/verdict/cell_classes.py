@@ -146,7 +146,8 @@ class CellClasses:
 
     Over a shower or a gap, drift can leave a marginal cell too little information ever to verify
     an onset. It is then blind, by the definition of that class. Every other cell that is not blind
-    `is_required` for `clear`. `silent` marks the own slots without a recent reading.
+    `is_required` for `clear`. A cell `is_observed` unless it is blind both now and in dry weather.
+    `silent` marks the own slots without a recent reading.
 
     A planned cell that loses the detector that would corroborate an alarm stays slow, and required,
     while the others can still exclude a source. One that arrives there prevents that exclusion.
@@ -164,7 +165,7 @@ class CellClasses:
         self._history = history
         self._weights = np.zeros((_ROW_COUNT, geometry.slot_count))
         self._is_planned = self._has_margin = self.is_required = np.zeros(len(cells.points), bool)
-        self._is_dry_covered = np.zeros(len(cells.points), bool)
+        self._is_dry_covered = self.is_observed = np.zeros(len(cells.points), bool)
         self._usual_count, self._is_undemoted = 0, False
         self._yards = Yards(geometry, state)
         self._is_yard = geometry.is_yard
@@ -223,7 +224,9 @@ class CellClasses:
             )
             self._usual_count = int(cells.find_detectable(weights[_USUAL]).sum())
             self._has_margin = cells.find_detectable(MARGINAL_RATIO**2 * weights[_DRY_SLOW])
-            self._is_dry_covered = cells.find_detectable(weights[_DRY_COVERED])
+            dry_classes = cells.classify(weights[_DRY_COVERED:])
+            self._is_dry_covered = dry_classes == CellClass.COVERED
+            self.is_observed = (self.predicted | dry_classes) != CellClass.BLIND
 
     def _measure_delivery(self, fit: Fit) -> tuple[Floats, Flags]:
         """Return the share [2, slots] that counts as covered and as slow, and the missing slots."""

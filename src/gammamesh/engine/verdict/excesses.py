@@ -7,6 +7,7 @@ against the newest evidence, with a second sequential test of any source of half
 """
 
 import math
+from collections.abc import Callable
 
 import numpy as np
 
@@ -116,18 +117,12 @@ class ExcessTest:
         state, table, memory = self._state, self._cells, self._state.site_memory
         count = int(state.edges_s[1:].searchsorted(fit.end_s - PARAMETERS.slow_deadline_s))
         is_open = (state.limits[:count] > table.target_cps) & (classes.predicted > 0)
-        first = fit.find_bin(fit.end_s - baselines.MIN_WINDOW_S)
-        by_time = self._find_fresh_baselines(fit, state.edges_s[:count][is_open.any(axis=1)], first)
-        if not by_time:
-            return
-        marginals = (
-            baselines.compare_baseline(state.changes, fit, item, first).marginalize(self._field)
-            for item in by_time.values()
+        open_s = state.edges_s[:count][is_open.any(axis=1)]
+        nats, times_s = self.compare_cells(
+            fit, open_s, table.measure_excesses, PARAMETERS.history_s
         )
-        nats, times_s = np.array(list(map(table.measure_excesses, marginals))), np.array([*by_time])
-        acceptances = state.acceptances.values()
-        nats[find_accepted(self._geometry, acceptances, table.points, times_s[:, None])] = -np.inf
-        nats[:, ~table.is_land] = -np.inf
+        if not len(times_s):
+            return
         is_unverified = is_open.sum(axis=0) > 0
         points = np.array([(cell.x_m, cell.y_m) for cell in state.open_cells])
         is_unverified[table.find_cells(points.reshape(-1, 2))] = True
@@ -142,6 +137,26 @@ class ExcessTest:
             times_s[nats.argmax(axis=0)],
             is_unverified,
         )
+
+    def compare_cells(
+        self, fit: Fit, open_s: Indexes, measure: Callable[[Marginal], Floats], max_dry_s: float
+    ) -> tuple[Floats, Indexes]:
+        """Return the `measure` [baselines, cells] of the newest counts, and the baselines' times.
+
+        The arguments select those as in `_find_fresh_baselines`. Water and accepted cells get -inf.
+        """
+        state, table = self._state, self._cells
+        first = fit.find_bin(fit.end_s - baselines.MIN_WINDOW_S)
+        by_time = self._find_fresh_baselines(fit, open_s, first, max_dry_s)
+        marginals = (
+            baselines.compare_baseline(state.changes, fit, item, first).marginalize(self._field)
+            for item in by_time.values()
+        )
+        nats = np.array(list(map(measure, marginals))).reshape(-1, len(table.points))
+        times_s, acceptances = np.array([*by_time], np.int64), state.acceptances.values()
+        nats[find_accepted(self._geometry, acceptances, table.points, times_s[:, None])] = -np.inf
+        nats[:, ~table.is_land] = -np.inf
+        return nats, times_s
 
     def shows_excess(self, fit: Fit, point: Point, onset: Span) -> bool:
         """Return whether the counts since `onset` favor a source at `point` over the baseline."""
@@ -242,10 +257,12 @@ class ExcessTest:
             self._cells.measure_excesses(marginal)[cell] < -PARAMETERS.exclusion_nats
         )
 
-    def _find_fresh_baselines(self, fit: Fit, open_s: Indexes, first: int) -> dict[int, Baseline]:
+    def _find_fresh_baselines(
+        self, fit: Fit, open_s: Indexes, first: int, max_dry_s: float
+    ) -> dict[int, Baseline]:
         """Return by time the baselines of rain and of the open onsets `open_s`, before bin `first`.
 
-        After `history_s` of dry counts a comparison gains only drift, so it begins no excess.
+        One with `max_dry_s` of dry counts since is omitted, because it then gains only drift.
         """
         state = self._state
         wet_s = fit.edges_s[:-1][fit.weathers[1:, smoother.PEAK] > PARAMETERS.dry_field]
@@ -261,6 +278,5 @@ class ExcessTest:
             item.time_s: item
             for item in sorted(found, key=lambda item: item.time_s)
             if item.time_s <= fit.edges_s[first]
-            and baselines.count_dry_seconds(fit, item.time_s, self._geometry.own)
-            < PARAMETERS.history_s
+            and baselines.count_dry_seconds(fit, item.time_s, self._geometry.own) < max_dry_s
         }

@@ -57,6 +57,11 @@ def build_item(point: Point, radius_m: float, since_s: int, cause: Cause) -> Unv
     return UnverifiedItem(x_m=x_m, y_m=y_m, radius_m=radius_m, since_s=since_s, cause=cause)
 
 
+def find_item(items: Iterable[UnverifiedItem], point: Point) -> UnverifiedItem | None:
+    """Return the first of `items` whose circle holds `point`."""
+    return next((i for i in items if math.dist((i.x_m, i.y_m), point) <= i.radius_m), None)
+
+
 def group_cells(geometry: Geometry, cells: list[OpenCell]) -> list[UnverifiedItem]:
     """Cover `cells` with circles: possible sources, then the oldest. More follow later."""
     cells = sorted(

@@ -24,6 +24,7 @@ from gammamesh.engine.verdict.cell_classes import CellClasses
 from gammamesh.engine.verdict.coverage import CONTAINED_SHARE, NO_LIMIT_CPS, CellClass, CellTable
 from gammamesh.engine.verdict.excesses import ExcessTest
 from gammamesh.engine.verdict.high_detectors import list_high_items
+from gammamesh.engine.verdict.open_cells import OpenCellTest
 from gammamesh.engine.verdict.unverified import (
     HIDING_VARIANCE_RATIO,
     ITEM_REACH,
@@ -33,6 +34,7 @@ from gammamesh.engine.verdict.unverified import (
     compute_shares,
     describe_cells,
     find_accepted,
+    find_item,
     get_onset_span,
     group_cells,
     list_high_slots,
@@ -57,7 +59,10 @@ _PASSING_CAUSES = Cause.RAIN, Cause.OUTAGE
 
 
 class Assessment(NamedTuple):
-    """`limit_cps` is the weakest strength excluded for all onsets that are due, if there is one."""
+    """`limit_cps` is the weakest strength excluded for all onsets that are due, if there is one.
+
+    At `suspect_point` the counts favor a source, although no test has begun a suspicion or item.
+    """
 
     covered_fraction: float = 0.0
     slow_fraction: float = 0.0
@@ -68,6 +73,7 @@ class Assessment(NamedTuple):
     limit_cps: float | None = None
     cause: Cause = Cause.STARTUP
     items: tuple[UnverifiedItem, ...] = ()
+    suspect_point: Point | None = None
 
 
 class Verifier:
@@ -87,6 +93,7 @@ class Verifier:
         self._history = history
         self._baseline_tests = BaselineTests(geometry, field, cells, state, history)
         self._excesses = ExcessTest(geometry, field, cells, state, long_term)
+        self._open_cells = OpenCellTest(cells, state, self._excesses)
         self._is_learned = state.prior[smoother.REFERENCE] > 0
         self._yards = Yards(geometry, state)
         self.classes = CellClasses(geometry, cells, state, history)
@@ -219,16 +226,21 @@ class Verifier:
         if is_excluded and self._has_unverified_end():
             is_excluded, is_limited, cause = False, False, Cause.POSSIBLE_SOURCE
         self._excesses.update(fit, classes, is_excluded=is_excluded)
+        self._open_cells.update(fit, classes, is_excluded=is_excluded)
         sources = self._list_unaccepted(state.site_memory.calibration_peaks)
         sources += self._list_unaccepted(self._list_long_term_items())
         sources += self._list_unaccepted(list_high_items(self._geometry, state))
         excesses = self._list_unaccepted(state.site_memory.excess_items)
         first = fit.find_bin(fit.end_s - PARAMETERS.slow_deadline_s)
-        if fit.get_peak_wetness(first) <= PARAMETERS.dry_field:
+        is_dry = fit.get_peak_wetness(first) <= PARAMETERS.dry_field
+        if is_dry:
             sources += excesses
         elif is_excluded and (excesses or self._excesses.has_open_excess):
             # Most excesses in rain end with it, so none is an item yet.
             is_excluded, is_limited, cause = False, False, Cause.RAIN
+        if is_excluded and self._open_cells.is_withholding:
+            is_excluded = is_limited = False
+            cause = Cause.POSSIBLE_SOURCE if is_dry else Cause.RAIN
         if sources:
             is_excluded = is_limited = False
         state.has_verified |= is_excluded
@@ -244,7 +256,16 @@ class Verifier:
             limit_cps=limit_cps if is_limited else None,
             cause=cause,
             items=tuple(items[:MAX_ITEM_COUNT]),
+            suspect_point=None if is_excluded else self._find_suspect_point(excesses, items),
         )
+
+    def _find_suspect_point(
+        self, excesses: list[UnverifiedItem], items: list[UnverifiedItem]
+    ) -> Point | None:
+        """Return an excess or a suspect open cell that none of the listed `items` holds."""
+        points = [*((item.x_m, item.y_m) for item in excesses), self._open_cells.suspect_point]
+        listed = items[:MAX_ITEM_COUNT]
+        return next((point for point in points if point and not find_item(listed, point)), None)
 
     def _release_untested_cells(self) -> None:
         """Release the once-blind cells in which the long-term rates refute a source."""

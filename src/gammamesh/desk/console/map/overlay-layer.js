@@ -18,8 +18,8 @@ export function drawOverlays(context, camera) {
   for (const { limits } of known_sources) draw(limits, TONE_COLORS.quiet, [6, 4], limits.name);
   for (const item of acceptances) draw(item, TONE_COLORS.quiet, [2, 4], "accepted");
   for (const item of unverified) draw(item, TONE_COLORS.warning, [6, 4], "unverified");
-  for (const { suspect_m, verdict } of state.regions) {
-    if (!suspect_m || verdict !== "undecided") continue;
+  for (const { suspect_m } of state.regions) {
+    if (!suspect_m) continue;
     const [x_m, y_m] = suspect_m;
     draw({ x_m, y_m, radius_m: 13 / camera.scale }, TONE_COLORS.warning, [3, 3], "suspect");
   }

@@ -1,0 +1,74 @@
+"""Tests which way the counts lean in the cells that have not excluded an onset.
+
+After a shower or a gap, drift can leave a marginal cell too little information for an exclusion,
+and rain can make it blind. `clear` does not wait for such a cell. But a source also keeps a cell
+open, so it is waived only while the newest counts are against a source of the target strength.
+"""
+
+import numpy as np
+
+from gammamesh.engine.arrays import Flags, Point
+from gammamesh.engine.background import baselines
+from gammamesh.engine.background.history import Fit
+from gammamesh.engine.background.readings import PAGE_S
+from gammamesh.engine.parameters import PARAMETERS
+from gammamesh.engine.state.structures import EngineState
+from gammamesh.engine.verdict.cell_classes import CellClasses
+from gammamesh.engine.verdict.coverage import CellTable
+from gammamesh.engine.verdict.excesses import EXCESS_PERIOD_S, LOWER_NATS, UPPER_NATS, ExcessTest
+
+
+class OpenCellTest:
+    """`is_withholding`: the counts favor a target source in a cell that `clear` would waive.
+
+    `suspect_point` is that cell in dry weather. Otherwise it is an open cell with the evidence of
+    an excess, because the errors of rain favor a source in some cell for much of a shower.
+    """
+
+    def __init__(self, cells: CellTable, state: EngineState, excesses: ExcessTest) -> None:
+        self._cells, self._state, self._excesses = cells, state, excesses
+        self._was_excluded = self.is_withholding = False
+        self.suspect_point: Point | None = None
+
+    def update(self, fit: Fit, classes: CellClasses, *, is_excluded: bool) -> None:
+        """Test at each multiple of EXCESS_PERIOD_S, and before a `clear` begins."""
+        is_new_clear, self._was_excluded = is_excluded and not self._was_excluded, is_excluded
+        if is_new_clear or fit.end_s % EXCESS_PERIOD_S == 0:
+            self._test_cells(fit, classes)
+
+    def _test_cells(self, fit: Fit, classes: CellClasses) -> None:
+        state, table = self._state, self._cells
+        is_open = (state.limits > table.target_cps) & classes.is_observed
+        ages_s = fit.end_s - state.edges_s[:-1]
+        # The result stands until the next test, and its verdict for one more page.
+        is_due = ages_s > PARAMETERS.slow_deadline_s - EXCESS_PERIOD_S - PAGE_S
+        is_standing = self._find_standing_cells() & classes.is_observed
+        is_waived = (is_open[is_due].any(axis=0) | is_standing) & ~classes.is_required
+        is_unverified = is_open[ages_s > PARAMETERS.covered_deadline_s].any(axis=0) | is_standing
+        # An old baseline has gained drift, so it only continues a test that withholds `clear`.
+        max_dry_s = np.inf if self.is_withholding else PARAMETERS.history_s
+        min_nats = UPPER_NATS if self.suspect_point is None else LOWER_NATS
+        self.is_withholding, self.suspect_point = False, None
+        if not is_unverified.any():
+            return
+        nats, _ = self._excesses.compare_cells(
+            fit,
+            state.edges_s[:-1][is_due & is_open.any(axis=1)],
+            lambda marginal: table.measure_target_nats(marginal, 0.0),
+            max_dry_s,
+        )
+        nats = np.where(is_unverified, nats.max(axis=0, initial=-np.inf), -np.inf)
+        self.is_withholding = bool((nats[is_waived] > 0).any())
+        is_dry = fit.get_wetness() <= baselines.MAX_WETNESS
+        is_suspect = nats > np.where(is_waived & is_dry, 0, min_nats)
+        if is_suspect.any():
+            x_m, y_m = table.points[np.where(is_suspect, nats, -np.inf).argmax()].tolist()
+            self.suspect_point = x_m, y_m
+
+    def _find_standing_cells(self) -> Flags:
+        """Return the cells that have an open onset before the verified time."""
+        state, table = self._state, self._cells
+        is_standing = np.zeros(len(table.points), bool)
+        points = np.array([(cell.x_m, cell.y_m) for cell in state.open_cells]).reshape(-1, 2)
+        is_standing[table.find_cells(points)] = True
+        return is_standing if state.untested_cells is None else is_standing | state.untested_cells
