@@ -8,25 +8,34 @@ open, so it is waived only while the newest counts are against a source of the t
 import numpy as np
 
 from gammamesh.engine.arrays import Flags, Point
-from gammamesh.engine.background import baselines
 from gammamesh.engine.background.history import Fit
 from gammamesh.engine.background.readings import PAGE_S
+from gammamesh.engine.geometry import Geometry
 from gammamesh.engine.parameters import PARAMETERS
 from gammamesh.engine.state.structures import EngineState
 from gammamesh.engine.verdict.cell_classes import CellClasses
 from gammamesh.engine.verdict.coverage import CellTable
-from gammamesh.engine.verdict.excesses import EXCESS_PERIOD_S, LOWER_NATS, UPPER_NATS, ExcessTest
+from gammamesh.engine.verdict.excesses import (
+    EXCESS_PERIOD_S,
+    LOCATION_ERROR,
+    OPEN_NATS,
+    UPPER_NATS,
+    ExcessTest,
+)
 
 
 class OpenCellTest:
     """`is_withholding`: the counts favor a target source in a cell that `clear` would waive.
 
-    `suspect_point` is that cell in dry weather. Otherwise it is an open cell with the evidence of
-    an excess, because the errors of rain favor a source in some cell for much of a shower.
+    `suspect_point` needs more evidence, because the errors of rain favor a source in some cell
+    for much of a shower. It stays while the counts favor one near it.
     """
 
-    def __init__(self, cells: CellTable, state: EngineState, excesses: ExcessTest) -> None:
+    def __init__(
+        self, geometry: Geometry, cells: CellTable, state: EngineState, excesses: ExcessTest
+    ) -> None:
         self._cells, self._state, self._excesses = cells, state, excesses
+        self._reach_m = LOCATION_ERROR * geometry.spacing_m
         self._was_excluded = self.is_withholding = False
         self.suspect_point: Point | None = None
 
@@ -47,7 +56,9 @@ class OpenCellTest:
         is_unverified = is_open[ages_s > PARAMETERS.covered_deadline_s].any(axis=0) | is_standing
         # An old baseline has gained drift, so it only continues a test that withholds `clear`.
         max_dry_s = np.inf if self.is_withholding else PARAMETERS.history_s
-        min_nats = UPPER_NATS if self.suspect_point is None else LOWER_NATS
+        min_nats = np.where(is_waived, OPEN_NATS, UPPER_NATS)
+        if self.suspect_point is not None:
+            min_nats[np.hypot(*(table.points - self.suspect_point).T) < self._reach_m] = 0
         self.is_withholding, self.suspect_point = False, None
         if not is_unverified.any():
             return
@@ -59,9 +70,7 @@ class OpenCellTest:
         )
         nats = np.where(is_unverified, nats.max(axis=0, initial=-np.inf), -np.inf)
         self.is_withholding = bool((nats[is_waived] > 0).any())
-        is_dry = fit.get_wetness() <= baselines.MAX_WETNESS
-        is_suspect = nats > np.where(is_waived & is_dry, 0, min_nats)
-        if is_suspect.any():
+        if (is_suspect := nats > min_nats).any():
             x_m, y_m = table.points[np.where(is_suspect, nats, -np.inf).argmax()].tolist()
             self.suspect_point = x_m, y_m
 

@@ -93,7 +93,7 @@ class Verifier:
         self._history = history
         self._baseline_tests = BaselineTests(geometry, field, cells, state, history)
         self._excesses = ExcessTest(geometry, field, cells, state, long_term)
-        self._open_cells = OpenCellTest(cells, state, self._excesses)
+        self._open_cells = OpenCellTest(geometry, cells, state, self._excesses)
         self._is_learned = state.prior[smoother.REFERENCE] > 0
         self._yards = Yards(geometry, state)
         self.classes = CellClasses(geometry, cells, state, history)
