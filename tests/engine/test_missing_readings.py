@@ -11,7 +11,6 @@ from tests.engine.synthetic import START_S, SyntheticSite, build_layout, get_sta
 FIRST_S, END_S = START_S + 252, START_S + 284
 """One page."""
 LATE_TIMES_S = END_S + 30, END_S + 40
-ADJACENT_SLOTS = [44, 45, 54]
 
 
 def replay_with_late_readings(site, counts):
@@ -43,7 +42,7 @@ def test_scattered_losses_do_not_withhold_clear(missing_fraction):
 def test_one_detector_that_lacks_a_run_does_not_withhold_clear():
     site = SyntheticSite(400)
     counts = site.draw_counts()
-    counts[FIRST_S + 4 : FIRST_S + 18, ADJACENT_SLOTS[0]] = NO_READING
+    counts[FIRST_S + 4 : FIRST_S + 18, 44] = NO_READING
     assert_stays_clear(replay_with_late_readings(site, counts))
 
 
@@ -57,12 +56,14 @@ def test_lost_seconds_of_the_halo_do_not_withhold_clear():
     assert_stays_clear(replay_with_late_readings(site, counts))
 
 
-@pytest.mark.parametrize(("slot_count", "length_s"), [(2, 12), (3, 12), (3, 5)])
-def test_adjacent_detectors_that_lack_the_same_seconds_withhold_clear(slot_count, length_s):
-    """They lack only about 1% of the page."""
+@pytest.mark.parametrize(
+    ("slots", "length_s"), [([44, 45], 12), ([44, 45, 54], 12), ([44, 45, 54], 5), (slice(None), 2)]
+)
+def test_adjacent_detectors_that_lack_the_same_seconds_withhold_clear(slots, length_s):
+    """They lack only a small part of the page."""
     site = SyntheticSite(400)
     counts = site.draw_counts()
-    counts[FIRST_S + 4 : FIRST_S + 4 + length_s, ADJACENT_SLOTS[:slot_count]] = NO_READING
+    counts[FIRST_S + 4 : FIRST_S + 4 + length_s, slots] = NO_READING
     decisions = replay_with_late_readings(site, counts)
     assert get_standing_decision(decisions, LATE_TIMES_S[0]).verdict is Verdict.CLEAR
     assert get_standing_decision(decisions, LATE_TIMES_S[0] + 1).cause is Cause.OUTAGE

@@ -173,8 +173,7 @@ class ReadingStore:
         """Return the late pages that are about to get more readings. The others are due for a test.
 
         A neighbor's late readings may never arrive, so the first test of a page awaits only the
-        seconds that a part of the slots `is_own` has read. A further test awaits all seconds, and
-        the halo.
+        slots `is_own`. A further test awaits the halo too.
         """
         self._due_s = {n: s for n, s in self._due_s.items() if now_s < s + FILL_TIMEOUT_S}
         since_s = {number: self._filling_since_s.get(number, now_s) for number in self.late_pages}
@@ -194,10 +193,10 @@ class ReadingStore:
         Every page lacks some readings for good, so only a hole starts the wait. A slot without a
         reading in that page or the last LATE_S is silent, which the coverage accounts for.
         """
-        page, is_retest = self.pages[number], number in self._due_s
+        page = self.pages[number]
         is_missing = page[: max(now_s - LATE_S - number * PAGE_S, 0)] < 0
-        if not is_retest:
-            is_missing &= is_own & ~is_missing[:, is_own].all(axis=1, keepdims=True)
+        if number not in self._due_s:
+            is_missing &= is_own
         if number in self._filling_since_s:
             return bool(is_missing.any())
         is_live = _find_read_slots(page) | self.find_read_slots(now_s - LATE_S, now_s + 1)
