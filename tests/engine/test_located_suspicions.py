@@ -3,6 +3,7 @@
 import math
 
 import pytest
+from msgspec.structs import replace
 
 from gammamesh.model.decision import Verdict
 from tests.engine.builders.suspicions import ONSET_S, build_site_with_lone_detector
@@ -34,6 +35,20 @@ def test_a_suspicion_is_located_beside_an_alarm(seed):
     assert list_circles(early, point) or math.dist(early.suspect_m, point) < 60
     assert len(list_circles(decisions[-1], point)) == 1
     assert len(later) <= 6
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_each_of_two_suspicions_is_located(seed):
+    site, point = build_site_with_lone_detector(seed)
+    *others, last = site.layout.detectors
+    specs = *others, replace(last, x_m=480.0, y_m=195.0)
+    layout = replace(site.layout, detectors=specs, bounds_m=(-130.0, 0.0, 520.0, 390.0))
+    site, points = SyntheticSite(1000, seed, layout), (point, (480.0, 222.0))
+    for point, strength_cps in zip(points, (5.0, 4.0), strict=True):
+        site.add_source(point, strength_cps, ONSET_S)
+    decision = replay_until(site, ONSET_S + 400)[-1]
+    for point in points:
+        assert list_circles(decision, point) or math.dist(decision.suspect_m, point) < 60
 
 
 @pytest.mark.parametrize("seed", range(3))

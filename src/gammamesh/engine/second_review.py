@@ -179,7 +179,7 @@ class SecondReview:
             fit = history.fit(end_s, is_fine=True)
         adopt_acceptances(state, self.geometry, self.incidents.neighbors.list_watched_keys())
         restore_estimates(state, self.geometry, self._tracker.assume_estimate)
-        self.suspicions.update(self.reviewer.suspect, fit)
+        self.suspicions.update(self.reviewer.suspects, fit)
         self.incidents.update()
         watched = sum(
             (

@@ -23,7 +23,7 @@ def test_repeated_suspicions_are_logged_as_one(monkeypatch):
         fit = review(reviewer, fit, **options)
         reviewer.due_s = min(reviewer.due_s, (fit.end_s // 10 + 1) * 10 - 1)
         if ONSET_S <= fit.end_s < ONSET_S + 2000 and fit.end_s % 40 == 0:
-            reviewer.suspect = POINT, Cause.POSSIBLE_SOURCE
+            reviewer.suspects = [(POINT, Cause.POSSIBLE_SOURCE)]
         return fit
 
     monkeypatch.setattr(ChangeDetector, "review", review_with_suspect)
@@ -65,7 +65,7 @@ def test_a_quarantine_does_not_move_the_suspicion_of_a_source():
         monitor._review.history.fit(site.end_s, is_fine=True),
     )
     point = tuple(site.points[44] + (30, 15))
-    suspicions.update((point, Cause.POSSIBLE_SOURCE), fit)
+    suspicions.update([(point, Cause.POSSIBLE_SOURCE)], fit)
     monitor._review.quarantines.add(44, DetectorFault.HIGH, site.end_s - 100, 2.0)
-    suspicions.update(None, fit)
+    suspicions.update([], fit)
     assert suspicions.get_newest()[:2] == (point, Cause.POSSIBLE_SOURCE)

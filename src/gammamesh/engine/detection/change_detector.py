@@ -81,7 +81,7 @@ RIVAL_CAUSES = {
 
 
 class ChangeDetector:
-    """After a review, `suspect` is the strongest unexplained rise in or beside the region.
+    """After a review, `suspects` are the unexplained rises in or beside the region, strongest first.
 
     `examined` is 1 at the slots of unexplained peaks, which `due_s` schedules instead.
     """
@@ -120,7 +120,7 @@ class ChangeDetector:
         self._dry_comparison = DryComparison(
             geometry, thresholds, state.changes, screen, classifier, alarm_test
         )
-        self.suspect: tuple[Point, Cause] | None = None
+        self.suspects: list[tuple[Point, Cause]] = []
         self.has_unresolved_drop = False
         self.examined = np.zeros(geometry.slot_count)
         self.due_s = NEVER_S
@@ -165,10 +165,11 @@ class ChangeDetector:
         self._schedule(self._tracks.delay_s)
         self.due_s = min(self.due_s, self._scene.due_s)
         for source in self._scene.suspects:
-            if self.suspect is None and is_near_region(self._geometry, source.point):
-                self.suspect = source.point, Cause.POSSIBLE_SOURCE
+            if is_near_region(self._geometry, source.point):
+                self.suspects.append((source.point, Cause.POSSIBLE_SOURCE))
         if point := self._tracks.unsettled_point:
-            self.suspect, self._tracks.unsettled_point = (point, Cause.POSSIBLE_SOURCE), None
+            self.suspects.insert(0, (point, Cause.POSSIBLE_SOURCE))
+            self._tracks.unsettled_point = None
         return fit
 
     def has_rise(self, fit: Fit) -> bool:
@@ -180,7 +181,7 @@ class ChangeDetector:
         )
 
     def _forget_peaks(self) -> None:
-        self.suspect, self.due_s, self._tracks.delay_s = None, NEVER_S, math.inf
+        self.suspects, self.due_s, self._tracks.delay_s = [], NEVER_S, math.inf
         self.examined[:] = 0
 
     def _schedule(self, delay_s: float) -> None:
@@ -242,8 +243,8 @@ class ChangeDetector:
                 delay_s = max(age_s, MIN_RETEST_AGE_S) * RETEST_SHARE * (1 + shortfall)
                 self._schedule(delay_s if nats > 0 else WEAK_RETEST_S)
                 is_near = is_near_region(self._geometry, candidate.point)
-                if nats >= thresholds.suspicion and is_near and self.suspect is None:
-                    self.suspect = candidate.point, _find_cause(candidate, fit)
+                if nats >= thresholds.suspicion and is_near:
+                    self.suspects.append((candidate.point, _find_cause(candidate, fit)))
         return False
 
     def _explain_rise(self, candidate: Candidate, contested: Candidate, fit: Fit) -> bool:

@@ -100,7 +100,7 @@ class Suspicions:
         acceptances = self._state.acceptances.values()
         return bool(find_accepted(self._geometry, acceptances, np.array([point]), onset_s)[0])
 
-    def update(self, evidence: tuple[Point, Cause] | None, fit: Fit) -> None:
+    def update(self, evidence: Sequence[tuple[Point, Cause]], fit: Fit) -> None:
         """Take the `evidence` of a review, and end the suspicions that the review has explained."""
         state, geometry = self._state, self._geometry
         known_keys, self._known_keys = self._known_keys, self._list_keys()
@@ -112,8 +112,9 @@ class Suspicions:
             is_new = item.fault is DetectorFault.HIGH and (slot, item.first_s) not in known_keys
             if is_new and geometry.own[slot]:  # it may have been refuted in its first review
                 self._hold(geometry.get_point(slot), Cause.DETECTOR, state.time_s, fit)
-        if evidence is not None:
-            self._hold(*evidence, self._state.time_s, fit)
+        for index, (point, cause) in enumerate(evidence):
+            if all(math.dist(point, stronger) >= self._reach_m for stronger, _ in evidence[:index]):
+                self._hold(point, cause, state.time_s, fit)
 
     def end_excluded(self, fit: Fit) -> None:
         for incident, (point, _, onset, last_s) in self._list_held():
