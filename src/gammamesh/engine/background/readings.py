@@ -24,6 +24,9 @@ HOLE_SHAPES, HOLE_NEIGHBOR_COUNT = ((2, 8), (3, 4), (5, 2)), 4
 """[spec] A hole can hide a source. In one, that many of a slot and its nearest neighbors all lack
 that many consecutive seconds. One slot makes no hole, because it cannot raise an alarm alone."""
 
+MAX_SILENT_COUNT = 4
+"""More silent detectors than this are an outage, which outlasts a minute and ends in a backfill."""
+
 FILLED_HALO_SHARE = 0.8
 """[spec] Of the halo's readings in a page. The radio loses some for good, in runs of many slots."""
 
@@ -190,8 +193,8 @@ class ReadingStore:
     def _is_incomplete(self, number: int, is_own: Flags, now_s: int) -> bool:
         """Return whether page `number` lacks overdue readings that its next test awaits.
 
-        Every page lacks some readings for good, so only a hole starts the wait. A slot without a
-        reading in that page or the last LATE_S is silent, which the coverage accounts for.
+        Every page lacks some readings for good, so only a hole starts the wait. A few slots
+        without a reading in that page or the last RETENTION_S are dead, and count in the coverage.
         """
         page = self.pages[number]
         is_missing = page[: max(now_s - LATE_S - number * PAGE_S, 0)] < 0
@@ -199,7 +202,9 @@ class ReadingStore:
             is_missing &= is_own
         if number in self._filling_since_s:
             return bool(is_missing.any())
-        is_live = _find_read_slots(page) | self.find_read_slots(now_s - LATE_S, now_s + 1)
+        is_live = _find_read_slots(page) | self.find_read_slots(now_s - RETENTION_S, now_s + 1)
+        if np.count_nonzero(is_own & ~is_live) > MAX_SILENT_COUNT:
+            is_live |= is_own
         is_halo_missing = is_missing[:, is_live & ~is_own]
         if is_halo_missing.sum() > (1 - FILLED_HALO_SHARE) * is_halo_missing.size:
             return True

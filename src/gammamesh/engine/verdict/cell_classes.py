@@ -8,7 +8,7 @@ from numpy.typing import NDArray
 from gammamesh.engine.arrays import NEVER_S, Counts, Flags, Floats, Indexes, Singles, compile_kernel
 from gammamesh.engine.background import smoother
 from gammamesh.engine.background.history import Fit, History
-from gammamesh.engine.background.readings import join_pages
+from gammamesh.engine.background.readings import MAX_SILENT_COUNT, join_pages
 from gammamesh.engine.detection.yards import Yards
 from gammamesh.engine.geometry import Geometry
 from gammamesh.engine.parameters import PARAMETERS
@@ -51,9 +51,6 @@ PAUSE_NEIGHBOR_COUNT = 4
 DELIVERY_WINDOW_S = 64
 FULL_DELIVERY = 0.8, 0.4
 """[tuned] The fractions of its readings from which a detector counts in full as covered, slow."""
-
-MAX_SILENT_COUNT = 4
-"""More silent detectors than this are an outage, which is not expected to end within a minute."""
 
 MARGINAL_RATIO = 0.55
 """A slow cell is marginal unless a dry quarter of an hour finds this fraction of the target."""
