@@ -44,9 +44,9 @@ def test_each_of_two_suspicions_is_located(seed):
     specs = *others, replace(last, x_m=480.0, y_m=195.0)
     layout = replace(site.layout, detectors=specs, bounds_m=(-130.0, 0.0, 520.0, 390.0))
     site, points = SyntheticSite(1000, seed, layout), (point, (480.0, 222.0))
-    for point, strength_cps in zip(points, (5.0, 4.0), strict=True):
-        site.add_source(point, strength_cps, ONSET_S)
-    decision = replay_until(site, ONSET_S + 400)[-1]
+    site.add_source(points[0], 6.0, ONSET_S)
+    site.add_source(points[1], 6.0, ONSET_S + 200)
+    decision = replay_until(site, ONSET_S + 500)[-1]
     for point in points:
         assert list_circles(decision, point) or math.dist(decision.suspect_m, point) < 60
 

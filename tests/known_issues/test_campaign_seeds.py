@@ -4,6 +4,9 @@ import numpy as np
 import pytest
 
 from gammamesh.evaluation.composed.campaigns import GROUND_TRUTHS, compose_scenario, run_seed
+from gammamesh.evaluation.composed.invariants import SLOW_DEADLINE_S
+from gammamesh.evaluation.composed.runner import run_scenario
+from gammamesh.evaluation.composed.timeline import Timeline
 from gammamesh.model.config.detection import DetectionConfig
 from gammamesh.replay.network import OfflineNetwork, calibrate_regions
 from gammamesh.simulator.composed.counters import BLOCK_S, ReportedCounts
@@ -22,7 +25,7 @@ SEEDS = {
         "2000511 2000661 2000843 2000873 2001193 2001261 2001531 3621000"
     ),
     "container": "2000148 2000199 2000203 3532000",
-    "weather-delay": "2000405 2000537 5570014 5570020",
+    "weather-delay": "2000405 2000537",
     "failover": "2000004 2000015 2000016 2000017 2000022 2000035 2000053 3550005 3582016",
     "hotspot": "2000011 2000062 2000139 2000179 3310017 3310030 3640013",
     "simultaneous": "3310019 3502043 3622004 3640006 3640012 3640075 3640076 3640100 3640108",
@@ -92,6 +95,18 @@ def test_each_suspected_source_in_a_learned_shower_alarms(seed):
     ground_truth, layout = VARIANTS[(seed + seed // 4) % 4]
     findings = run_seed("weather-delay", ground_truth, SiteLayout(layout), seed)[0].findings
     assert None not in findings.samples["delay (s): learned_shower"]
+
+
+@pytest.mark.timeout(3000)
+@pytest.mark.parametrize("seed", [5570014, 5570020])
+def test_a_source_whose_cell_turns_blind_is_never_cleared(seed):
+    """Rain blinds the cell of one. That of the other stays open, and is marginal."""
+    ground_truth, layout = VARIANTS[(seed + seed // 4) % 4]
+    scenario = compose_scenario("weather-delay", SiteLayout(layout), seed)
+    timeline = Timeline(scenario, run_scenario(scenario, GROUND_TRUTHS[ground_truth]))
+    for emitter in timeline.emitters:
+        is_clear = timeline.is_clear[timeline.get_region(emitter)]
+        assert not is_clear[emitter.rest_s + SLOW_DEADLINE_S - 1 :].any()
 
 
 def replay_false_alarm_window(seed, alarm_s, duration_s):

@@ -81,7 +81,7 @@ RIVAL_CAUSES = {
 
 
 class ChangeDetector:
-    """After a review, `suspects` are the unexplained rises in or beside the region, strongest first.
+    """After a review, `suspects` are the unexplained rises near the region, strongest first.
 
     `examined` is 1 at the slots of unexplained peaks, which `due_s` schedules instead.
     """

@@ -1,0 +1,32 @@
+# When `clear` may skip a cell that has not excluded an onset
+
+## Problem
+
+A marginal slow cell that stayed open was called blind, and so was one that rain had blinded. `clear` waited for neither, although a source is one reason why a cell
+stays open. An independent review of the engine found `clear` over 2 of 112 sources in `weather-delay` (5570014, 5570020). The checker took the class that the engine reported at
+the time, so it excused both. It now gives a cell that has become blind the slow deadline.
+
+## Options
+
+Four source-free `rain-clear` seeds from 5600000 gave 1,826 tests with `clear` in rain and 653 in the dry hours after it. In 1,566 and 311 of them, a cell was waived.
+A target source there has a median z of 2.9 to 3.9 in rain, and 3.8 to 6.6 when dry. The comparison with the baseline is linear, so a source was added to its scores.
+The ranges are over the seeds, and the shares are for one test.
+
+| A cell is waived | Sources under `clear`: rain | Dry | `clear` lost: rain | Dry |
+|---|---|---|---|---|
+| Before: below 4.5 nats of an excess in rain, and 7 when dry | 27 to 40% | 0 to 19% | | |
+| Never | 0 | 0 | 86% | 48% |
+| While the target's log likelihood ratio is below 2 | 9 to 16% | 0 to 1% | 9% | 3% |
+| Chosen: below 0 | 2 to 5% | under 0.5% | 27% | 9% |
+| Below -2 | 0 to 1% | under 0.5% | 43% | 19% |
+
+An exclusion needs z of about 7, which these cells never reach again, so "never" leaves a harbor undecided after each shower until every such cell has been surveyed.
+The two demands conflict, and the chosen rule is the one at which the counts are against the source. A baseline with over 30 dry minutes since has gained
+drift, so it only continues a test that withholds `clear`.
+
+## What failed
+
+Making the cell a suspect whenever it withheld `clear` in dry weather. A ratio just above 0 often falls again, and `clear` then followed a suspicion (`false-clear` 2000137).
+A suspect now needs 4.5 nats. Below that, the region is `undecided` without a position.
+
+**Test.** `test_a_source_whose_cell_turns_blind_is_never_cleared` in `tests/known_issues/test_campaign_seeds.py`.
