@@ -277,7 +277,7 @@ def test_an_outage_of_nodes_names_them_and_blames_no_detector_while_it_ends(desk
     assert desk.get_json("/api/regions/1")["reason"] == "evidence_gap"
     monkeypatch.setattr("gammamesh.desk.mirror.outages.RECOVERY_TIMEOUT_S", 0.0)
     (outage,) = get_attention(desk)["conditions"]
-    assert outage["detail"].startswith("Half of the detectors are silent")
+    assert outage["detail"].startswith("Half or more of the detectors are silent")
     assert outage["needs_maintenance"]
 
 

@@ -27,7 +27,7 @@ REASON_TEXTS = {
     Reason.SUSPECT: "Raised counts that neighbors have not confirmed",
     Reason.SIGNAL_LOST: "The signal of an incident disappeared",
     Reason.COVERAGE_LOST: "Part of the area is no longer covered",
-    Reason.DETECTORS_SILENT: "Half of the detectors are silent",
+    Reason.DETECTORS_SILENT: "Half or more of the detectors are silent",
     Reason.FORGED_READINGS: "A detector is forging the readings of others",
     Reason.NEIGHBOR_SOURCE: "A source in an adjacent region raises the counts",
     Reason.EVIDENCE_GAP: "Recovering from an outage",
