@@ -115,3 +115,19 @@ def test_a_closed_item_is_followed_by_one_for_each_further_fault(virtual_desk):
     (item,) = list_open_items(DetectorFault.STUCK)
     assert (item.id, "repeats one count" in item.description) == ("quarantined.1.7.3", True)
     assert list_open_items(DetectorFault.NOISY) == [item]
+
+
+def test_the_listing_after_a_quarantine_opens_an_item_only_if_it_lasts(virtual_desk, clock):
+    def list_open_ids(*quarantined_slots):
+        faults = ((7, DetectorFault.STUCK),)
+        health = EngineHealth(quarantined_slots=quarantined_slots, detector_faults=faults)
+        for _ in range(2):
+            run_coroutine(projection.observe_health(1, health, 0))
+        return [item.id for item in projection.list_items()]
+
+    projection = InspectionProjection(GEOCODER, virtual_desk.log)
+    (item_id,) = list_open_ids(7)
+    virtual_desk.append_record("inspection_closed", item_id, text="New cable")
+    assert list_open_ids() == []
+    clock.time_s += 700
+    assert list_open_ids() == ["fault.1.7.1"]

@@ -29,6 +29,7 @@ class VirtualClock:
         module = SimpleNamespace(time=lambda: float(self.time_s), monotonic=lambda: self.time_s)
         for name in (
             "incidents.supervisor",
+            "incidents.inspections",
             "incidents.operator_log",
             "notifications.announcer",
             "notifications.outbox",

@@ -43,7 +43,8 @@ class PatrolView(Struct, kw_only=True):
     """One incident, without its detectors and its operators' records.
 
     `patrol` is null for a read-only link. `age_s` is that of the estimate. Unless `is_current`,
-    no newer one can arrive. It reached this desk at the Unix time `updated_at`.
+    no newer one can arrive. It reached this desk at the Unix time `updated_at`. A standing source
+    gets a new estimate only if it changes. `evidence_age_s` is that of its region's last readings.
     `track` holds (latitude, longitude). `records` are the patrol's own. `class_age_s` is that of
     the class's spectra.
     """
@@ -62,10 +63,12 @@ class PatrolView(Struct, kw_only=True):
     latitude: float | None
     longitude: float | None
     radius_m: float
+    is_moving: bool
     heading_deg: float | None
     speed_m_s: float
     track: list[tuple[float | None, float | None]]
     age_s: float
+    evidence_age_s: float | None
     updated_at: float
     is_current: bool
     patrol: str | None
@@ -184,10 +187,12 @@ async def get_patrol_view(
         latitude=incident.latitude,
         longitude=incident.longitude,
         radius_m=incident.radius_m,
+        is_moving=incident.is_moving,
         heading_deg=incident.heading_deg,
         speed_m_s=incident.speed_m_s,
         track=[desk.geography.convert_to_degrees(item.x_m, item.y_m) for item in incident.track],
         age_s=max(0.0, desk.clock.read_site_time() - (incident.last_seen_s or incident.last_s)),
+        evidence_age_s=desk.get_link_status(incident.region).evidence_age_s,
         updated_at=incident.updated_at,
         is_current=desk.is_watched(incident.region),
         patrol=link.patrol if link.dispatch else None,

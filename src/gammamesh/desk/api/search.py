@@ -16,10 +16,12 @@ from fastapi import Depends, HTTPException, Query
 from gammamesh.desk.types.records import Record
 from gammamesh.desk.types.schedule import PORTABLE_ZONES, load_zone
 from gammamesh.desk.types.schema import AcceptedBackground, Incident, InspectionItem, KnownSource
+from gammamesh.desk.types.wording import INCIDENT_CAUSE_LABELS
 
 UNSEARCHED_FIELDS = {"revision", "seen", "covers", "supersedes", "overruled_by", "login", "session"}
 ID_FIELDS = {"id", "subject", "acceptance"}
 DEGREE_FIELDS = {"latitude", "longitude"}
+NUMBER_FIELDS = {"position", "dose_rate"}
 TIME_FIELDS = {"opened_at", "created_at", "closed_at"}
 MONTHS = ("jan", "feb", "mar", "apr", "may", "jun", "jul", "aug", "sep", "oct", "nov", "dec")
 MOMENT_PATTERN = re.compile(
@@ -32,6 +34,8 @@ WORD_PATTERN = re.compile(rf"(?:{MOMENT_PATTERN.pattern})(?=,?(?:\s|$))|[^\s,]\S
 INCIDENT_ID_PATTERN = re.compile(r"\d+-\d+(\.\d+)*")
 LITERAL_PATTERN = re.compile(r"\w+(-\w+)?")
 """A word that can match only as it is written: no date, time or degrees, and no JSON escape."""
+DERIVED_WORDS = " ".join([*INCIDENT_CAUSE_LABELS.values(), "µSv/h"]).casefold()
+"""What the console shows of an item, although its JSON does not contain it."""
 TIME_DESCRIPTION = "Unix time, or an ISO 8601 date or time, in time_zone unless it has an offset."
 MAX_UNIX_TIME = 1e11
 """Later times would overflow a date in some time zones."""
@@ -75,6 +79,7 @@ class HistoryFilter:
             return True
         # Walking an item's fields takes much longer than this, which rules out most items.
         encoded = msgspec.json.encode(item).decode().casefold()
+        encoded += DERIVED_WORDS
         if any(word not in encoded and LITERAL_PATTERN.fullmatch(word) for word in self.words):
             return False
         fields = list(_list_texts(msgspec.to_builtins(item), self.zone))
@@ -132,6 +137,8 @@ def _has_word(field_name: str, text: str, word: str) -> bool:
         return _is_moment(text, word)
     if field_name in DEGREE_FIELDS:
         return "." in word and text.startswith(word.rstrip(","))
+    if field_name in NUMBER_FIELDS:
+        return not {word, f"{word}.0"}.isdisjoint(text.split())
     if field_name in ID_FIELDS or word not in text:
         return word == text
     pattern = rf"(?<!\d){re.escape(word)}(?!\.?\d)"
@@ -152,8 +159,17 @@ def _is_moment(iso_time: str, word: str) -> bool:
 
 
 def _list_texts(value: object, zone: tzinfo, field_name: str = "") -> Iterator[tuple[str, str]]:
-    """Yield (field name, case-folded text). Degrees come with each rounding."""
+    """Yield (field name, case-folded text). Degrees come with each rounding.
+
+    A position, a cause and a dose rate also come as the console writes them.
+    """
     if isinstance(value, dict):
+        if value.get("x_m") is not None:
+            yield "position", f"x {value['x_m']:.1f} m, y {value['y_m']:.1f} m"
+        if label := INCIDENT_CAUSE_LABELS.get(value.get("cause", "")):
+            yield "cause", label.casefold()
+        if (dose_rate := value.get("dose_rate_usv_h")) is not None:
+            yield "dose_rate", f"{dose_rate:.10g} µSv/h".casefold()
         for name in value.keys() - UNSEARCHED_FIELDS:
             yield from _list_texts(value[name], zone, name)
     elif isinstance(value, list | tuple):

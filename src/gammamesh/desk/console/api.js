@@ -10,6 +10,8 @@ const MAX_LOADING_COUNT = 3;
 const SLOT_POLL_INTERVAL_MS = 100;
 /** A view asks for each of its resources at least once a second. */
 const UNUSED_TIMEOUT_MS = 2000;
+/** A view that is reopened after this long does not show its old value while the new one loads. */
+const MAX_UNUSED_AGE_MS = 5000;
 
 export class RequestError extends Error {
   constructor(message, status, body, headers) {
@@ -94,6 +96,9 @@ export class ResourceCache {
       if (typeof value === "string") URL.revokeObjectURL(value);
       this.#entries.delete(oldestKey);
     }
+    const isOutdated =
+      entry.version !== version && performance.now() > entry.usedTime + MAX_UNUSED_AGE_MS;
+    if (isOutdated) entry.value = undefined;
     entry.usedTime = performance.now();
     const isRetryDue = entry.error && performance.now() > entry.retryTime;
     if (!entry.isLoading && (entry.version !== version || entry.path !== path || isRetryDue)) {

@@ -76,3 +76,17 @@ export function chooseRoundStep(limit) {
   const power = 10 ** Math.floor(Math.log10(limit));
   return power * [5, 2, 1].find((factor) => factor * power <= limit * 1.000001);
 }
+
+/** A region renews a moving source's estimate every few seconds while it sees that source. */
+const MAX_MOVING_AGE_S = 15;
+
+/** Return how far from its estimate of `ageS` ago a source is, if it has kept its speed. */
+export const computeReachM = ({ radius_m, speed_m_s }, ageS) => radius_m + speed_m_s * ageS;
+
+/** Return a warning if the estimate of a moving source is too old to be its position, or null. */
+export function describeStaleMotion(source, ageS) {
+  if (!source.is_moving || source.state !== "active" || ageS <= MAX_MOVING_AGE_S) return null;
+  const distance =
+    source.speed_m_s > 0 ? `${formatMeters(computeReachM(source, ageS))} away` : "elsewhere";
+  return `No new position for ${formatDuration(ageS)}. It was moving, and may now be ${distance}.`;
+}

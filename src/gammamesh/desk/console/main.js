@@ -82,6 +82,11 @@ function updatePage() {
   if (state.signOutStage)
     for (const element of document.querySelectorAll("#top-bar, main")) element.replaceChildren();
   if (state.overview === null || state.signOutStage) return;
+  document.querySelector("main").hidden = state.isRefused;
+  if (state.isRefused) {
+    for (const id of ["top-bar", "panel", "page"]) updateChildren(getElement(id));
+    return;
+  }
   const { view, id } = state.route;
   updateChildren(getElement("top-bar"), renderTopBar());
   updateChildren(getElement("panel"), PANELS[view]?.(id));

@@ -8,6 +8,7 @@ const CONNECTION_TIMEOUT_MS = 4000;
 const CONFIRMATION_LIFETIME_S = 10;
 const MIN_POLL_INTERVAL_MS = 100;
 const PROBE_INTERVAL_MS = 2000;
+const REFUSED_POLL_INTERVAL_MS = 2000;
 const REGION_FIELDS = [
   "verdict",
   "reason",
@@ -62,6 +63,8 @@ export const state = {
   /** null, "sending", "unconfirmed" or "done". */
   signOutStage: null,
   isConnected: false,
+  /** The desk refuses the session, so the page shows none of its data. */
+  isRefused: false,
   isDisconnectionSilenced: false,
   /** By URL, whether each other desk has answered this browser since the connection was lost. */
   peerAnswers: new Map(),
@@ -99,7 +102,7 @@ export const sleep = (delayMs) => new Promise((resolve) => setTimeout(resolve, d
  */
 export async function followOverview(handleRefusal, loadSession) {
   while (state.signOutStage === null) {
-    const pause = document.hidden && state.isConnected ? null : sleep(MIN_POLL_INTERVAL_MS);
+    let pause = document.hidden && state.isConnected ? null : sleep(MIN_POLL_INTERVAL_MS);
     const { revision = -1, version = -1 } = state.isConnected ? state.overview : {};
     try {
       if (!state.isConnected && state.overview) await reloadIfSiteChanged();
@@ -112,7 +115,11 @@ export async function followOverview(handleRefusal, loadSession) {
     } catch (error) {
       state.isConnected = false;
       probePeers();
-      if (error.status === 401) handleRefusal(error);
+      if (error.status === 401) {
+        handleRefusal(error);
+        state.isRefused = true;
+        pause = sleep(REFUSED_POLL_INTERVAL_MS);
+      }
     } finally {
       expireVerdicts();
       notifyChange();
@@ -189,6 +196,7 @@ function adoptOverview(overview) {
     overview,
     updateTime: Date.now(),
     isConnected: true,
+    isRefused: false,
     isDisconnectionSilenced: false,
   });
 }

@@ -1,5 +1,7 @@
 """Inspection items. A flagged detector stays listed until an operator closes its item."""
 
+import itertools
+import time
 from collections.abc import Iterator
 from typing import cast
 
@@ -12,6 +14,9 @@ from gammamesh.model.status import FAULT_DESCRIPTIONS, DetectorFault, EngineHeal
 
 SILENCE_TIMEOUT_S = 60.0
 """A detector that is silent for less may only be changing its route."""
+
+FAULT_LISTING_S = 660.0
+"""A region lists a fault for 10 minutes after its quarantine. One that is listed longer goes on."""
 
 CAUSE_DESCRIPTIONS: dict[InspectionCause, str] = {
     "quarantined": "disagrees with its neighbors: a fault, or a collimated source",
@@ -98,7 +103,8 @@ class InspectionProjection:
         recovered_slots = {
             slot
             for slot, fault in health.detector_faults
-            if fault in LEVEL_FAULTS and f"quarantined.{region}.{slot}.1" in self._items
+            if (fault in LEVEL_FAULTS and f"quarantined.{region}.{slot}.1" in self._items)
+            or self._was_quarantined_for(region, slot, faults[slot])
         }
         for cause, slots in (
             ("quarantined", health.quarantined_slots),
@@ -112,6 +118,16 @@ class InspectionProjection:
                     while self._is_rearmed(item_id := f"{cause}.{region}.{slot}.{episode}"):
                         episode += 1
                     yield item_id, faults.get(slot, "") * (cause in ("quarantined", "fault"))
+
+    def _was_quarantined_for(self, region: int, slot: int, description: str) -> bool:
+        """Return whether the last quarantine's item names this fault, and explains its listing."""
+        ids = (f"quarantined.{region}.{slot}.{episode}" for episode in itertools.count(1))
+        if not (item_ids := list(itertools.takewhile(self._items.__contains__, ids))):
+            return False
+        opening = self._log.find_record(item_ids[-1], "inspection_opened")
+        rearming = self._log.find_record(item_ids[-1], "inspection_rearmed")
+        is_recent = rearming is None or time.time() < rearming.created_at + FAULT_LISTING_S
+        return is_recent and opening is not None and opening.text == description
 
     def _is_rearmed(self, item_id: str) -> bool:
         return f"inspection_rearmed.{item_id}" in self._log.by_id

@@ -57,6 +57,9 @@ def build_marker(
     if (found := incident.identification) is not None:
         time_text = format_date_time(clock.convert_site_time(found.last_s))
         remarks += f"Class: {found.text}", f"The class is as of {time_text}"
+    if incident.is_moving:
+        time_text = format_date_time(clock.convert_site_time(incident.last_s))
+        remarks.append(f"It was moving, and the position is as of {time_text}")
     if incident.state != "active" or not is_current:
         remarks.append("This is the last known position")
     return Marker(

@@ -31,6 +31,7 @@ const RETRY_INTERVAL_MS = 1000;
 /** An incident can reopen, and its link with it. */
 const REFUSED_POLL_INTERVAL_MS = 10_000;
 const SILENCE_TIMEOUT_S = 5;
+const REFUSAL_HEADINGS = { 401: "This link does not work", 410: "This dispatch has ended" };
 const ON_SCENE_PATH = "/on-scene";
 const DRAFT_KEY = `patrol-note:${LINK_ID}`;
 
@@ -53,7 +54,7 @@ function render() {
     view && !isRefused
       ? renderSituation(view, fix, failure || ageS > SILENCE_TIMEOUT_S ? ageS : null)
       : [
-          h1(isRefused ? "This link does not work" : "Connecting…"),
+          h1(REFUSAL_HEADINGS[failure?.status] ?? "Connecting…"),
           failure && p({ class: "notice warning" }, failure.message),
         ],
   );
@@ -77,15 +78,15 @@ function describeOnScene() {
 }
 
 function renderUnsentReport({ report, status, message, isStored }) {
-  const isWaiting = status === "sending" || !message;
+  const isSending = status === "sending";
   const renderButton = (command, text) => button({ "data-command": command }, text);
   return div(
-    { class: `notice ${isWaiting ? "quiet" : "warning"}`, "data-key": report.key },
-    `${report.label}: ${isWaiting ? "sending…" : message}`,
-    !isWaiting && status === "queued" && " This page keeps trying while it is open.",
+    { class: `notice ${isSending ? "quiet" : "warning"}`, "data-key": report.key },
+    `${report.label}: ${isSending ? "sending…" : (message ?? "Not sent yet.")}`,
+    status === "queued" && " This page keeps trying while it is open.",
     isStored === false && " The phone could not store it, so do not close or reload this page.",
     report.text && p(report.text),
-    !isWaiting &&
+    !isSending &&
       div(
         { class: "buttons" },
         status === "refused" && isStored !== undefined && renderButton("retry", "Send again"),

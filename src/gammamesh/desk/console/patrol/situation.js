@@ -3,6 +3,8 @@
 import { html, svg } from "../dom.js";
 import {
   chooseRoundStep,
+  computeReachM,
+  describeStaleMotion,
   formatBearing,
   formatDuration,
   formatInteger,
@@ -29,6 +31,8 @@ export function getStaleFixAgeS({ measuredTime, error, isSimulated }) {
 /** `fix` is `{ coords, measuredTime }` or `{ error }`. `silenceS` is set while no desk answers. */
 export function renderSituation(view, fix, silenceS) {
   const isLocated = view.latitude !== null;
+  const ageS = view.age_s + (silenceS ?? 0);
+  const reachM = computeReachM(view, ageS);
   const isNear = fix.coords && Math.hypot(...computeOffsetM(fix.coords, view)) <= MAX_DISTANCE_M;
   return [
     p(
@@ -39,10 +43,10 @@ export function renderSituation(view, fix, silenceS) {
     h1({ class: view.is_explained ? "quiet" : "alarm" }, view.headline),
     p(`${view.strength_text}.`),
     view.class_text &&
-      p(`Class, as advice only: ${view.class_text}; as of ${formatDuration(view.class_age_s)} ago.`),
-    listWarnings(view, silenceS).map((warning) => p({ class: "notice warning" }, warning)),
+      p(`Class, as advice only: ${view.class_text}; as of ${formatDuration(view.class_age_s + (silenceS ?? 0))} ago.`),
+    listWarnings(view, ageS, silenceS).map((warning) => p({ class: "notice warning" }, warning)),
     view.message && p({ class: "notice quiet" }, `From the desk: ${view.message}`),
-    renderGuidance(view, fix),
+    renderGuidance(view, fix, ageS),
     view.is_exercise &&
       isLocated &&
       (fix.isSimulated || !isNear) &&
@@ -50,11 +54,15 @@ export function renderSituation(view, fix, silenceS) {
         { "data-simulate": true },
         fix.isSimulated ? "Simulate 50 m along the bearing" : "Simulate a position 300 m away",
       ),
-    isLocated && renderSketch(view, isNear ? fix.coords : null),
+    isLocated && renderSketch(view, isNear ? fix.coords : null, reachM),
     p(
       { id: "source" },
-      `Source: ${formatPosition(view)}, within ${formatMeters(view.radius_m)} (95%). `,
-      view.heading_deg !== null && strong(`${formatMotion(view)}.`),
+      `Source, as located ${formatDuration(ageS)} ago: `,
+      `${formatPosition(view)}, within ${formatMeters(view.radius_m)} (95%). `,
+      view.heading_deg !== null && [
+        strong(`${formatMotion(view)}.`),
+        ` At that speed it is now within ${formatMeters(reachM)}, the dashed circle.`,
+      ],
     ),
     fix.coords &&
       p(
@@ -67,19 +75,21 @@ export function renderSituation(view, fix, silenceS) {
   ];
 }
 
-function listWarnings(view, silenceS) {
+function listWarnings(view, ageS, silenceS) {
+  const evidenceAgeS = view.evidence_age_s === null ? ageS : view.evidence_age_s + (silenceS ?? 0);
   return [
     silenceS !== null &&
       `No connection to a desk. This screen is ${formatDuration(silenceS)} old, and the source may have moved.`,
     view.state === "signal_lost" &&
-      `Not seen for ${formatDuration(view.age_s)}. This is its last known position.`,
+      `Not seen for ${formatDuration(ageS)}. This is its last known position.`,
     view.state === "active" &&
       !view.is_current &&
-      `Not being updated: its region is down. This position is ${formatDuration(view.age_s)} old.`,
+      `Not being updated: its region is down, and its last readings are ${formatDuration(evidenceAgeS)} old.`,
+    describeStaleMotion(view, ageS),
   ].filter(Boolean);
 }
 
-function renderGuidance(view, fix) {
+function renderGuidance(view, fix, ageS) {
   const { coords, error } = fix;
   if (view.latitude === null)
     return p({ class: "notice quiet" }, "This site has no map projection, so there is no bearing.");
@@ -91,10 +101,11 @@ function renderGuidance(view, fix) {
   const isInside = distanceM <= view.radius_m;
   const way = `${formatInteger(distanceM)} m · ${formatBearing(computeBearingDeg(offsetM))}`;
   const fixAgeS = getStaleFixAgeS(fix);
+  const target = view.is_moving ? `where it was ${formatDuration(ageS)} ago` : "its center";
   return div(
     { id: "guidance", class: isInside && "alarm" },
     strong(isInside ? "Inside the circle" : way),
-    p({ class: "muted" }, `${isInside ? `${way} to` : "To"} its center, from true north`),
+    p({ class: "muted" }, `${isInside ? `${way} to` : "To"} ${target}, from true north`),
     fixAgeS !== null &&
       p({ class: "notice warning" }, `Your position is ${formatDuration(fixAgeS)} old.`),
   );
@@ -114,11 +125,11 @@ function getLabelY(radiusPx, headingDeg) {
   return headingDeg > 90 && headingDeg < 270 ? -gapPx - 5 : gapPx + 15;
 }
 
-function renderSketch(view, coords) {
+function renderSketch(view, coords, reachM) {
   const ownM = coords && computeOffsetM(view, coords);
   const [centerXM, centerYM] = (ownM ?? [0, 0]).map((valueM) => valueM / 2);
   const [extentXM, extentYM] = [centerXM, centerYM].map((valueM) =>
-    Math.max(MIN_EXTENT_M, Math.abs(valueM) + view.radius_m),
+    Math.max(MIN_EXTENT_M, Math.abs(valueM) + reachM),
   );
   const scale = Math.min((WIDTH / 2 - 40) / extentXM, (HEIGHT / 2 - 40) / extentYM);
   const project = ([xM, yM]) => [
@@ -149,6 +160,8 @@ function renderSketch(view, coords) {
     g(
       { class: "series-0" },
       path({ d: `M${track.join("L")}` }),
+      reachM > view.radius_m &&
+        circle({ class: "reach", transform: `translate(${project([0, 0])})`, r: reachM * scale }),
       renderPoint("Source", [0, 0], view.radius_m, view.heading_deg),
     ),
     ownM && g({ class: "series-1" }, renderPoint("You", ownM, coords.accuracy, coords.heading)),

@@ -105,7 +105,7 @@ function describeIncidentControls(incident, waitingCount) {
 }
 
 export function renderBanner({ icon, title, detail, controls }) {
-  const hasSite = state.overview !== null && !state.signOutStage;
+  const hasSite = state.overview !== null && !state.signOutStage && !state.isRefused;
   return [
     div(
       { class: "summary", "data-key": "summary" },

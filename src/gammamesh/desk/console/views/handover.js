@@ -6,6 +6,7 @@ import { formatDateTime, formatEvidenceAge } from "../format.js";
 import { resources, state } from "../state.js";
 import { listUnsentEntries } from "../unsent.js";
 import { describeUnverified } from "./background.js";
+import { listPatrols } from "./dispatch.js";
 import { renderIdList } from "./health.js";
 import {
   renderAcceptanceTable,
@@ -82,11 +83,15 @@ export function renderHandover() {
   );
 }
 
-/** Return every disposition and every record with a text, but those under "Overruled records". */
-function listHandoverRecords({ records }) {
+/** Return each disposition, text and patrol that is out, but none under "Overruled records". */
+function listHandoverRecords(incident) {
   const overruledIds = listConflicts().flatMap((item) => (item.is_void ? item.overruled.id : []));
-  return records.filter(
-    (record) => (record.text || record.disposition) && !overruledIds.includes(record.id),
+  const dispatchIds = listPatrols(incident).map(({ dispatch }) => dispatch);
+  const isPatrolOut = ({ kind, dispatch }) =>
+    ["dispatch", "on_scene"].includes(kind) && dispatchIds.includes(dispatch);
+  return incident.records.filter(
+    (record) =>
+      (record.text || record.disposition || isPatrolOut(record)) && !overruledIds.includes(record.id),
   );
 }
 

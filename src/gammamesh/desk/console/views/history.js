@@ -12,6 +12,7 @@ import {
   describeIncidentStatus,
   renderBadge,
   renderDownloadButton,
+  renderFindingForm,
   renderIncidentLink,
   renderIncompleteNotice,
   renderResource,
@@ -49,10 +50,13 @@ export function renderIncidentTable(incidents, listRecords = listStandingRecords
   );
 }
 
-function renderFindings({ finding, closed_by, closed_at, findings }) {
+/** The desk closes an item whose detector recovers, often before anyone can record the cause. */
+function renderFindings(item) {
+  const { finding, closed_by, closed_at, findings } = item;
   return [
     finding,
     div({ class: "muted" }, `${closed_by}, ${formatDateTime(closed_at)}`),
+    findings.length === 0 && state.isOperator && renderFindingForm("closeInspection", item, "Save"),
     findings.length > 1 && p({ class: "caveat" }, "Also recorded:"),
     findings.slice(1).map((record) => renderRecord(record)),
   ];
@@ -137,6 +141,7 @@ function renderReportButtons() {
 }
 
 export function renderHistory() {
+  const { from, to } = getDraft("search");
   return [
     div(
       { class: "buttons" },
@@ -153,6 +158,14 @@ export function renderHistory() {
         label("Through", input({ type: "date", name: "to" })),
       ),
     ),
+    from && to && Date.parse(from) > Date.parse(to)
+      ? p({ class: "notice warning" }, '"From" is after "Through". Change one of the dates.')
+      : renderResults(),
+  ];
+}
+
+function renderResults() {
+  return [
     div(
       { class: "buttons" },
       renderReportButtons(),

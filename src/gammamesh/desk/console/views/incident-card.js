@@ -2,6 +2,7 @@
 
 import { html } from "../dom.js";
 import {
+  describeStaleMotion,
   formatDuration,
   formatEvidenceAge,
   formatMeters,
@@ -65,6 +66,9 @@ export function renderRegistrationLink({ incident, state: stage, known_source, d
   return a({ class: "button", href, "data-guard": incident }, "Register as known");
 }
 
+/** In site seconds, as is the source's speed. */
+const getEstimateAgeS = ({ last_s }) => (getUnixTime() - convertSiteTime(last_s)) * state.site.speed;
+
 /** Warnings that change how an incident's figures must be read. */
 export function renderIncidentNotices(incident) {
   const region = state.regions[incident.region];
@@ -81,6 +85,7 @@ export function renderIncidentNotices(incident) {
     incident.state === "active" &&
       (region.verdict === "undecided" || region.is_unwatched) &&
       `Not being updated. ${describeRegion(region)} (${formatEvidenceAge(region.evidence_age_s)})`,
+    describeStaleMotion(incident, getEstimateAgeS(incident)),
     incident.acceptance && incident.state !== "closed" && "An acceptance as background is recorded",
   ];
   const sentences = new Set(texts.filter(Boolean).map((text) => text.replace(/\.?$/, ".")));

@@ -187,7 +187,10 @@ export function renderIncidentFacts(incident, formatStamp, furtherRows = []) {
         ? `Moved ${formatMeters(movedM)} in ${formatDuration(incident.last_s - incident.track[0][0])}`
         : "No significant movement",
     ],
-    incident.heading_deg !== null && ["Motion", formatMotion(incident)],
+    incident.heading_deg !== null && [
+      "Motion",
+      `${formatMotion(incident)}, as of ${formatStamp(convertSiteTime(incident.last_s))}`,
+    ],
     [
       "Seen by",
       [

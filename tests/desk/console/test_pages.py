@@ -1,0 +1,105 @@
+"""What Handover, History and Health show, and what a refused console hides."""
+
+import pytest
+from playwright.sync_api import expect
+
+from tests.desk.chromium import open_console
+from tests.desk.console.screen import Screen, build_alarm_source
+from tests.desk.console.test_report import count_pages
+from tests.desk.console.test_sessions import get_token, sign_out
+from tests.desk.scripted_desk import CREDENTIALS, build_decision
+from tests.desk.spectrometers import CAESIUM, SpectrometerSite
+from tests.desk.test_logins import create_login
+
+pytestmark = pytest.mark.browser
+
+INCIDENT = "/api/incidents/0-2"
+
+
+def test_handover_lists_a_patrol_while_it_is_out(screen):
+    screen.publish(build_alarm_source())
+    dispatch = screen.desk.post_action(f"{INCIDENT}/dispatches", patrol="Car 7")
+    screen.open_view("handover")
+    expect(screen.page.locator("#page")).to_contain_text("dispatched Car 7")
+    screen.desk.post_action(f"{INCIDENT}/dispatches/{dispatch['id']}/end")
+    expect(screen.page.locator("#page")).not_to_contain_text("Car 7")
+
+
+def test_a_revoked_console_hides_its_data_and_polls_slowly(page, start_clear_desk):
+    desk = start_clear_desk()
+    login_id, headers = create_login(desk, "A", "operator")
+    open_console(page, desk.url, get_token(headers))
+    desk.publish(build_decision(0, 2, build_alarm_source()))
+    desk.http.post(f"{INCIDENT}/notes", json={"text": "A red van"}, headers=headers)
+    page.goto(f"{desk.url}/#/incident/0-2")
+    expect(page.locator("body")).to_contain_text("A red van")
+    desk.http.post(f"/api/logins/{login_id}/revoke", json={}).raise_for_status()
+    expect(page.locator("#sign-in")).to_be_visible()
+    expect(page.locator("#map")).to_be_hidden()
+    assert not any(text in page.inner_text("body") for text in ("A red van", "0-2"))
+    urls = []
+    page.on("request", lambda request: urls.append(request.url))
+    page.wait_for_timeout(1500)
+    assert sum("/api/site" in url for url in urls) <= 2
+
+
+def test_history_finds_what_the_console_shows_and_names_a_reversed_period(screen):
+    screen.publish(build_alarm_source(x_m=100.26))
+    finding = {"cause": "norm", "dose_rate_usv_h": 0.35}
+    screen.desk.post_action(f"{INCIDENT}/disposition", disposition="innocent", **finding)
+    for text, expected_count in (
+        *((text, 1) for text in ("Natural", "0.35 µSv/h", "x 100.3 m, y 120.0 m", "120")),
+        *((text, 0) for text in ("Radiography", "0.3 µSv/h", "x 100.4 m")),
+    ):
+        assert len(screen.desk.get_json("/api/incidents", q=text)) == expected_count, text
+    screen.open_view("history")
+    screen.page.get_by_label("From").fill("2027-03-02")
+    screen.page.get_by_label("Through").fill("2027-03-01")
+    expect(screen.page.locator("#page .notice")).to_contain_text('"From" is after "Through"')
+
+
+def test_an_item_that_has_closed_itself_takes_a_finding(screen):
+    log = screen.desk.desk.log
+    kinds = "inspection_opened", "inspection_closed", "inspection_rearmed"
+    screen.desk.merge_records(
+        [log.build_record(kind, "silent.1.7.1", "system", f"{kind}.silent.1.7.1") for kind in kinds]
+    )
+    screen.open_view("history")
+    screen.page.get_by_label("Finding").fill("A blown fuse")
+    screen.get_button("Save").click()
+    expect(screen.page.get_by_label("Finding")).to_have_count(0)
+    assert screen.desk.get_json("/api/inspections", all=True)[0]["finding"] == "A blown fuse"
+
+
+def test_a_reopened_health_page_shows_no_old_figures(screen):
+    totals = screen.page.locator(".totals")
+    screen.open_view("health")
+    expect(totals).to_be_visible()
+    screen.open_view("known")
+    expect(totals).to_have_count(0)
+    screen.page.route("**/api/health", lambda route: None)
+    screen.page.wait_for_timeout(6000)
+    screen.open_view("health")
+    expect(screen.page.locator("#page h1")).to_have_text("Health")
+    assert totals.count() == 0
+
+
+def test_a_report_with_an_isotope_plot_and_six_records_prints_on_one_page(page, create_desk):
+    site = SpectrometerSite(create_desk)
+    site.publish_alarm(site.plant_source(CAESIUM, 60))
+    site.wait_for_class(lambda found: found["class"] == "industrial")
+    for index in range(6):
+        site.desk.post_action("/api/incidents/0-1/notes", text=f"Team {index} walks the fence")
+    Screen(page, site.desk).open_view("report/0-1")
+    expect(page.locator(".report svg.chart")).to_have_count(4)
+    assert [count_pages(page, paper) for paper in ("A4", "Letter")] == [1, 1]
+
+
+@pytest.mark.xfail(strict=True, reason="A browser has another id at each host name.")
+def test_a_shared_tokens_sign_out_ends_its_tab_at_another_host(screen):
+    other = screen.page.context.new_page()
+    url = screen.desk.url.replace("127.0.0.1", "localhost")
+    open_console(other, url, CREDENTIALS.operator_token)
+    headers = {"Authorization": f"Bearer {other.evaluate('sessionStorage.session')}"}
+    sign_out(screen.page)
+    assert screen.desk.http.get("/api/session", headers=headers).status_code == 401
