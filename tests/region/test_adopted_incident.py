@@ -22,10 +22,7 @@ def run_outage(seed):
     return cluster, decisions
 
 
-LATE_END = pytest.mark.xfail(raises=AssertionError, reason="journal/moving-sources.md")
-
-
-@pytest.mark.parametrize("seed", [0, 1, 2, 3, pytest.param(30, marks=LATE_END)])
+@pytest.mark.parametrize("seed", [0, 1, 2, 3, 30])
 def test_the_source_ends_soon_after_it_has_left(seed):
     _, decisions = run_outage(seed)
     assert not decisions[-1].sources

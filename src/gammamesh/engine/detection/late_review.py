@@ -11,6 +11,7 @@ from gammamesh.engine.detection.rerun import EngineFactory, Rerun
 from gammamesh.engine.pacing import BackgroundCall, get_backlog_s
 from gammamesh.engine.second_review import SecondReview
 from gammamesh.engine.tracking.past_sources import PastSources
+from gammamesh.engine.tracking.pauses import Pauses
 from gammamesh.engine.tracking.tracker import SIMULTANEOUS_S, is_late
 
 RECENT_S = LATE_S // 2
@@ -40,7 +41,8 @@ class LateReview:
         self._review, self._create_engine = review, create_engine
         self._history, self._state = review.history, review.history.state
         self._store = review.history.store
-        self._sources = PastSources(review.geometry, review.history)
+        self._pauses = Pauses(review.geometry, review.history, review.tables.locator)
+        self._sources = PastSources(review.geometry, review.history, self._pauses)
         self._pending: set[int] = set()
         self._rerun: Rerun | None = None
         self._rerun_end_s = 0
@@ -127,7 +129,7 @@ class LateReview:
         )
 
     def _may_hide_source(self, first_s: int, end_s: int) -> bool:
-        """Return whether those seconds have a rise, or a source that was fitted without them."""
+        """Return whether those seconds have a rise, a pause, or a source fitted without them."""
         spans = [
             span
             for change in self._state.changes.values()
@@ -140,7 +142,14 @@ class LateReview:
             return True
         for time_s in (end_s, *self._list_brief_rises(end_s)):
             self._fit_credit -= 1
-            if self._review.reviewer.has_rise(self._history.fit(time_s, is_fine=True)):
+            fit = self._history.fit(time_s, is_fine=True)
+            if self._review.reviewer.has_rise(fit):
+                return True
+            if time_s == end_s and any(
+                self._pauses.may_be_absent(track, fit, (first_s, end_s))
+                for track in self._state.tracks
+                if not self._review.incidents.is_remote(track)
+            ):
                 return True
         return False
 

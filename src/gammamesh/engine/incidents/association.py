@@ -4,13 +4,17 @@ Reaches are in detector spacings. journal/incident-lifecycle.md has the origins 
 """
 
 import math
+from typing import NamedTuple
 
 import numpy as np
 
+from gammamesh.engine.arrays import NEVER_S
+from gammamesh.engine.background.changes import Change
 from gammamesh.engine.background.smoother import REFERENCE
 from gammamesh.engine.detection.classifier import PEAK_REACH
 from gammamesh.engine.detection.fit import Estimate
 from gammamesh.engine.geometry import Geometry
+from gammamesh.engine.incidents.evidence import NORMAL_95
 from gammamesh.engine.state.structures import EngineState
 from gammamesh.engine.tracking.track import Track, TrackState
 from gammamesh.model.decision import Source
@@ -47,8 +51,48 @@ ONSET_ERROR_S = 8
 """[tuned] Of an estimated onset."""
 MAX_STRENGTH_RATIO = 4.0
 """[tuned] Between two short estimates of one source."""
+MAX_BOUND_RATIO = 2.0
+"""[spec] Between the nearer 95% bounds of two estimates of one source. At the desk, a response
+covers no doubling either."""
 DECISIVE_RADIUS_RATIO = 2.0
 """[spec] Radii that differ by less may change their order while the reports are in transit."""
+
+
+class Presence(NamedTuple):
+    """A source's earliest arrival, its latest departure, and the bounds of its strength."""
+
+    first_s: int
+    last_s: int
+    low_cps: float = 0.0
+    high_cps: float = math.inf
+
+
+def is_same_source(mismatch: float, one: Presence, other: Presence) -> bool:
+    """Return whether place, time and strength all fit. `mismatch` is below 1 if the places do.
+
+    An id carries an operator's response, so only such a pair may share one. The exception is a
+    source that has moved while no track followed it: `continuation` weighs the same three.
+    """
+    is_concurrent = max(one.first_s, other.first_s) <= min(one.last_s, other.last_s) + ONSET_ERROR_S
+    lowest_cps, highest_cps = max(one.low_cps, other.low_cps), min(one.high_cps, other.high_cps)
+    return mismatch < 1 and is_concurrent and lowest_cps <= MAX_BOUND_RATIO * highest_cps
+
+
+def describe_track(geometry: Geometry, changes: dict[int, Change], track: Track) -> Presence:
+    """A live track has no departure yet. A one-sided or backfilled estimate bounds no strength."""
+    first_s, last_s = track.get_possible_stay(changes)
+    last_s, estimate = last_s if track.state is TrackState.ENDED else NEVER_S, track.estimate
+    outside_m = geometry.get_distance_outside_m(estimate.point)
+    is_partial = track.is_doubtful or track.last_s < track.found_s - LATE_S
+    if is_partial or estimate.saturated or outside_m > BORDER_REACH * geometry.spacing_m:
+        return Presence(first_s, last_s)
+    ratio, strength_cps = math.exp(NORMAL_95 * estimate.log_sd), estimate.strength_cps
+    return Presence(first_s, last_s, strength_cps / ratio, strength_cps * ratio)
+
+
+def describe_source(source: Source, last_s: int) -> Presence:
+    high_cps = math.inf if source.saturated else source.strength_high_cps
+    return Presence(source.onset_s, last_s, source.strength_low_cps, high_cps)
 
 
 class Ownership:
@@ -87,10 +131,7 @@ class Ownership:
         return self.is_certain(track) and not self._has_live_neighbor(track)
 
     def should_leave(self, track: Track) -> bool:
-        """Return whether `track` is for a live neighbor to list, or for a region beyond that one.
-
-        The second is no neighbor of this region, so its report never arrives.
-        """
+        """Return whether `track` lies well inside a live neighbor's area, or beyond that one."""
         outside = self.measure_outside(track) - track.estimate.radius_m / self._layout.spacing_m
         is_far = outside > HALO_REACH and track.state is TrackState.STANDING
         is_read = self._state.sums[1, -1:].any(axis=0)
@@ -235,18 +276,17 @@ def is_separate(geometry: Geometry, track: Track, report: Source) -> bool:
     return are_standing and is_distant and higher_cps < MAX_STRENGTH_RATIO**2 * lower_cps
 
 
-def is_same_stay(geometry: Geometry, source: Source, track: Track) -> bool:
-    """Return whether `track` is `source` again, without a move.
+def measure_stay_mismatch(geometry: Geometry, source: Source, track: Track) -> float:
+    """Return `measure_mismatch` for a `track` that may be `source` again, without a move.
 
     A source that was last seen moving has no stay, so a `track` that began later is not it.
     """
     if source.is_moving and track.first_s > source.last_s + ONSET_ERROR_S:
-        return False
-    if measure_mismatch(geometry, track, source, is_confirmed=True) < 1:
-        return True
+        return math.inf
+    mismatch = measure_mismatch(geometry, track, source, is_confirmed=True)
     # In a backfill, each may have been fitted to a part of the readings.
     is_late = track.ended_s or track.last_s < track.found_s - LATE_S
     is_concurrent = track.first_s <= source.last_s and source.onset_s <= track.last_s
     distance_m = math.dist(track.estimate.point, (source.x_m, source.y_m))
-    is_near = distance_m < PEAK_REACH * geometry.spacing_m + source.radius_m
-    return bool(is_late and is_concurrent and is_near)
+    reach_m = PEAK_REACH * geometry.spacing_m + source.radius_m
+    return min(mismatch, distance_m / reach_m) if is_late and is_concurrent else mismatch

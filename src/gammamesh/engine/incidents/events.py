@@ -9,6 +9,7 @@ from gammamesh.engine.background.readings import PAGE_S
 from gammamesh.engine.geometry import Geometry
 from gammamesh.engine.incidents.acceptances import is_unchanged
 from gammamesh.engine.incidents.association import (
+    BORDER_REACH,
     GRACE_S,
     LATE_S,
     MAX_UNTRACKED_S,
@@ -63,6 +64,11 @@ MAX_BORDER_REACH = 2.0
 """[tuned] In spacings: a moving or poorly located source this far outside may be inside."""
 
 
+def _had_left(track: Track, record: Source) -> bool:
+    """Return whether the source of the ended `track` had left when the region found it."""
+    return record.last_s < track.found_s - LATE_S or track.ended_s == track.found_s
+
+
 class Incidents:
     """`has_pending_reports` is set while reports wait for `apply_neighbor_reports`."""
 
@@ -83,6 +89,8 @@ class Incidents:
         self._leaving_s: WeakKeyDictionary[Incident, int] = WeakKeyDictionary()
         self._contested_s: WeakKeyDictionary[Incident, int] = WeakKeyDictionary()
         self._shared_s: WeakKeyDictionary[Incident, int] = WeakKeyDictionary()
+        self._references: WeakKeyDictionary[Incident, Source] = WeakKeyDictionary()
+        """The newest established record of each incident. One of a standing source is preferred."""
         self._region = layout.region
         self.has_pending_reports = any(incident.report for incident in state.incidents)
 
@@ -182,6 +190,7 @@ class Incidents:
                 self._apply(incident, Event.CONFIRMED)
             incident.record = source
             incident.remember_source(source)
+            self._update_reference(incident, source)
             listed.append(incident)
         # A merge can leave a report without its incident.
         self.has_pending_reports |= any(i.report and i.state is State.MERGED for i in incidents)
@@ -199,6 +208,16 @@ class Incidents:
                     incident
                 ):
                     self._apply(incident, Event.VANISHED)  # a released log, or a skipped decision
+
+    def _update_reference(self, incident: Incident, record: Source) -> None:
+        """A first estimate may be that of a fringe, and so may a vague or one-sided one."""
+        spacing_m, known = self._geometry.spacing_m, self._references.get(incident)
+        outside_m = self._geometry.get_distance_outside_m((record.x_m, record.y_m))
+        is_located = record.radius_m < spacing_m and outside_m < BORDER_REACH * spacing_m
+        found_s = incident.track.found_s if incident.track else NEVER_S
+        is_established = is_located and record.last_s >= found_s + SETTLING_S
+        if is_established and not (record.is_moving and known and not known.is_moving):
+            self._references[incident] = record
 
     def apply_neighbor_reports(self, fit: Fit) -> None:
         """Match the neighbors' reports with incidents, and track those that this region sees."""
@@ -253,13 +272,19 @@ class Incidents:
             self.apply_decision(self._queued_decisions.pop(0), fit)
         self.update()
         for incident in list(self._state.incidents):
-            if predecessor := self._registry.find_predecessor(incident):
+            if (predecessor := self._registry.find_predecessor(incident)) is None:
+                continue
+            if self._registry.is_repetition(predecessor, incident):
+                self._registry.merge_incident(incident, predecessor)
+            else:
                 self._registry.continue_incident(predecessor, incident)
         for incident in list(self._state.incidents):
             if self._is_merge_overdue(incident):
                 self._registry.yield_to_report(incident)
             elif self._is_id_shared(incident):
                 self._registry.split_incident(incident)
+            elif self._has_slipped(incident):
+                self._registry.replace_incident(incident)
         for incident in self._state.incidents:
             if incident.state in LISTED_STATES:
                 if self._is_released(incident):
@@ -320,7 +345,7 @@ class Incidents:
                 found = track and list_successors(self._geometry, self._state, track, speed_m_s)
                 merged_s = [other.started_s + MERGE_TIMEOUT_S for other in found or ()]
                 end_s = min([ended_s + REACQUISITION_S, *merged_s])
-            elif record and track and record.last_s < track.found_s - LATE_S:
+            elif record and track and _had_left(track, record):
                 if self.is_revisable(track) and self._tracker.is_awaiting_readings(track):
                     self._apply(incident, Event.RECOVERED)
                 listed_s = time_s if incident.state is State.OPEN else incident.since_s
@@ -418,14 +443,32 @@ class Incidents:
         is_higher = any(region < self._region for region in regions)
         return is_higher or self._state.time_s >= first_s + MERGE_TIMEOUT_S
 
+    def _has_slipped(self, incident: Incident) -> bool:
+        reference = self._references.get(incident)
+        if reference is None or incident.state is not State.OPEN:
+            return False
+        return self._registry.has_slipped(incident, reference)
+
     def _is_separate(self, track: Track, report: Source) -> bool:
         is_own = track.citation is not None and self._ownership.should_open(track)
         return is_own and is_separate(self._geometry, track, report)
 
+    def _should_leave(self, track: Track) -> bool:
+        """Return whether another region answers for `track`, although no report has matched it.
+
+        Its detectors may report while it calibrates, so it must list or accept such a source.
+        """
+        if not self._ownership.should_leave(track):
+            return False
+        reports = (source for sources in self.neighbors.reports.values() for source in sources)
+        return self.neighbors.is_accepted(*track.estimate[:2]) or any(
+            self._registry.is_explained(track, report) for report in reports
+        )
+
     def _is_released(self, incident: Incident) -> bool:
         report, track = incident.report, incident.live_track
         first_s = self._leaving_s.pop(incident, self._state.time_s)
-        if report is None and track and self._ownership.should_leave(track):
+        if report is None and track and self._should_leave(track):
             # An owner that has just returned needs time to report, which merges the incident.
             self._leaving_s[incident] = first_s
             return self._state.time_s >= first_s + OWNER_TIMEOUT_S

@@ -146,6 +146,14 @@ class IncidentRegistry:
             self._apply(incident, Event.CONFIRMED)
         self.merge_incident(successor, incident)
 
+    def is_repetition(self, incident: Incident, successor: Incident) -> bool:
+        """Return whether `successor` only shows again the stay of the ended `incident`."""
+        source, track = incident.source, successor.track
+        if not (source and track) or successor.live_track or incident.state is not State.ENDED:
+            return False
+        is_covered = track.last_s <= self._find_departure_s(incident, source) + SETTLING_S
+        return successor.id is None and is_covered and self._is_same_stay(incident, source, track)
+
     def yield_to_report(self, incident: Incident) -> None:
         """Merge the listed `incident` into the id under which a neighbor reports its source."""
         assert incident.report is not None
@@ -160,6 +168,38 @@ class IncidentRegistry:
         incident.track, incident.source = None, incident.report
         self._apply(incident, Event.RELEASED)
         self.needs_matching = True
+
+    def has_slipped(self, incident: Incident, reference: Source) -> bool:
+        """Return whether the track of `incident` has left the source that `reference` describes.
+
+        A source that only grows or weakens in its place keeps its id, and the desk shows that.
+        """
+        track, record, geometry = incident.live_track, incident.record, self._geometry
+        if not (track and track.citation and record) or track.last_s <= record.last_s:
+            return False
+        if (
+            geometry.get_distance_outside_m(track.estimate.point)
+            > BORDER_REACH * geometry.spacing_m
+        ):
+            return False  # that estimate is one-sided, and a neighbor's report decides
+        point, spacing_m = track.estimate.point, geometry.spacing_m
+        is_near = math.dist(point, (reference.x_m, reference.y_m)) < SAME_SOURCE_REACH * spacing_m
+        if is_near and not reference.is_moving:
+            return False
+        presences = association.describe_source(reference, NEVER_S), self._describe_track(track)
+        if record.is_moving or track.state is TrackState.MOVING:  # its path has tested the place
+            return not association.is_same_source(0.0, *presences)
+        return math.dist(point, (record.x_m, record.y_m)) > association.MAX_MATCH_REACH * spacing_m
+
+    def replace_incident(self, incident: Incident) -> None:
+        """End `incident`, and list its track as a new source."""
+        track, incident.track = incident.track, None
+        assert track is not None and track.citation is not None
+        track.first_s, track.risen_s = max(track.first_s, track.citation.first_s), 0
+        track.changed_s = max(track.changed_s, track.first_s)
+        self._apply(self.add_incident(track=track), Event.CONFIRMED)
+        incident.source = incident.moving_source = None  # or that track could continue it
+        self._apply(incident, Event.VANISHED)
 
     def merge_tracks(self) -> bool:
         """Merge one track into a source that explains it. Return whether the model changed."""
@@ -234,7 +274,6 @@ class IncidentRegistry:
         if track is None or track.citation is None or not is_new or self._is_accepted(track):
             return None
         odds: dict[Incident, float] = {}
-        min_nats = get_required_nats(track, is_listed=successor.id is not None)
         for incident in self._state.incidents:
             if (source := incident.source) is None or incident is successor:
                 continue
@@ -244,19 +283,49 @@ class IncidentRegistry:
             is_concurrent = successor.id and (
                 track.first_s < seen_s - SETTLING_S or _has_settled_track(incident)
             )
-            if is_concurrent or _were_both_seen(incident, track):
+            if (
+                is_concurrent
+                or _were_both_seen(incident, track)
+                or self._has_outlasted(incident, track)
+            ):
                 continue
             if not self._is_lost(incident, successor, track):
                 continue
-            if association.is_same_stay(self._geometry, source, track):
+            if self._is_same_stay(incident, source, track):
                 odds[incident] = math.inf
             elif track.state is TrackState.MOVING or not self._may_stand_elsewhere(incident, track):
-                odds[incident] = compute_continuation_nats(
-                    self._geometry, self._state, incident, track
-                )
-        return max(
-            (item for item in odds if odds[item] > min_nats), key=odds.__getitem__, default=None
+                nats = compute_continuation_nats(self._geometry, self._state, incident, track)
+                speed_m_s = estimate_speed(self._geometry, incident)
+                if nats > get_required_nats(track, speed_m_s, is_listed=successor.id is not None):
+                    odds[incident] = nats
+        return max(odds, key=odds.__getitem__, default=None)
+
+    def _has_outlasted(self, incident: Incident, track: Track) -> bool:
+        """Return whether the source of `incident` still stood when the moving `track` was found."""
+        changes = incident.track.list_changes(self._state.changes) if incident.track else []
+        return track.state is TrackState.MOVING and any(
+            change.end and change.start[1] + SETTLING_S < track.found_s < change.end[0]
+            for change in changes
         )
+
+    def _is_same_stay(self, incident: Incident, source: Source, track: Track) -> bool:
+        """Return whether `track` is `source` of `incident` again, without a move or a pause."""
+        presence = association.describe_source(source, self._find_departure_s(incident, source))
+        distance_m = math.dist(track.estimate.point, (source.x_m, source.y_m))
+        if not source.is_moving and distance_m < SAME_SOURCE_REACH * self._geometry.spacing_m:
+            presence = presence._replace(low_cps=0.0)  # it may have been shielded where it stood
+        mismatch = association.measure_stay_mismatch(self._geometry, source, track)
+        return association.is_same_source(mismatch, presence, self._describe_track(track))
+
+    def _find_departure_s(self, incident: Incident, source: Source) -> int:
+        """Return the last second that the evidence allows. A listing can outlast it by minutes."""
+        times_s = [source.last_s, *(segment.last_s for segment in incident.trail)]
+        if incident.track:
+            times_s.append(incident.track.get_possible_stay(self._state.changes)[1])
+        return max(times_s)
+
+    def _describe_track(self, track: Track) -> association.Presence:
+        return association.describe_track(self._geometry, self._state.changes, track)
 
     def _is_lost(self, incident: Incident, successor: Incident, track: Track) -> bool:
         """Return whether no track has followed the source of `incident` since `track` began."""
@@ -317,7 +386,8 @@ class IncidentRegistry:
             self.merge_incident(other, incident)
             return incident
         estimate = convert_to_estimate(source, self._geometry.attenuation_per_m)
-        if predict_excess(self._geometry, estimate).max() >= MIN_VISIBLE_CPS:
+        is_visible = predict_excess(self._geometry, estimate).max() >= MIN_VISIBLE_CPS
+        if is_visible and not self._is_succeeded(source):
             self._add_track(incident, source, fit)
         return incident
 
@@ -360,7 +430,7 @@ class IncidentRegistry:
         if self._needs_track(incident, source, 0):
             if other := self._find_nearby(source, excluded, association.measure_mismatch):
                 self.merge_incident(other, incident)
-            else:
+            elif not self._is_succeeded(source):
                 self._add_track(incident, source, fit)
         else:
             self.match_past_record(incident, source)
@@ -440,7 +510,7 @@ class IncidentRegistry:
         measure_mismatch: Callable[[Geometry, Track, Source, bool], float],
     ) -> Incident | None:
         """Return the incident of another id, or of none, whose track is most like `source`."""
-        best, best_mismatch = None, 1.0
+        best, best_mismatch = None, math.inf
         for track in self._state.tracks:
             incident = self.get_incident(track)
             is_named, is_ended = incident.id is not None, incident.live_track is None
@@ -451,9 +521,32 @@ class IncidentRegistry:
                 continue
             is_confirmed = is_named and incident.state not in LISTED_STATES
             mismatch = measure_mismatch(self._geometry, track, source, is_confirmed)
-            if mismatch < best_mismatch:
+            presences = self._describe_listing(source, track), self._describe_track(track)
+            if mismatch < best_mismatch and association.is_same_source(mismatch, *presences):
                 best, best_mismatch = incident, mismatch
         return best
+
+    def _describe_listing(self, source: Source, track: Track) -> association.Presence:
+        """Return what a logged or reported `source` tells of its stay, for a match with `track`.
+
+        A standing source is not restated, but it describes no rise that these counts date later.
+        Another engine may have fitted only the fringe of a source that lies well inside.
+        """
+        is_dated = track.citation is not None and not (track.is_external or source.is_moving)
+        last_s = source.last_s + LATE_S if is_dated else NEVER_S
+        outside_m = self._geometry.get_distance_outside_m((source.x_m, source.y_m))
+        if outside_m < -BORDER_REACH * self._geometry.spacing_m:
+            return association.Presence(source.onset_s, last_s)
+        return association.describe_source(source, last_s)
+
+    def _is_succeeded(self, source: Source) -> bool:
+        """Return whether a later source stands where `source` did, which has therefore left."""
+        return any(
+            self._describe_track(track).first_s > self._describe_listing(source, track).last_s
+            and association.measure_mismatch(self._geometry, track, source, is_confirmed=True) < 1
+            for track in self._state.tracks
+            if track.state is TrackState.STANDING
+        )
 
     def _is_outdated(self, track: Track, source: Source) -> bool:
         """Return whether a neighbor has followed `source` away from where `track` still has it."""
@@ -579,10 +672,15 @@ class IncidentRegistry:
         estimate = convert_to_estimate(report, self._geometry.attenuation_per_m)
         ratio = estimate.strength_cps / track.estimate.strength_cps
         is_outside = self._geometry.get_distance_outside_m(estimate.point) > 0
+        is_stronger = ratio > association.MAX_STRENGTH_RATIO
+        return is_outside and is_stronger and self.is_explained(track, report)
+
+    def is_explained(self, track: Track, report: Source) -> bool:
+        """Return whether the source of `report` can add the counts of `track`."""
+        estimate = convert_to_estimate(report, self._geometry.attenuation_per_m)
         signal = self.compute_known_signal(track)
         explained = np.minimum(predict_excess(self._geometry, estimate), signal)
-        is_explained = explained @ signal >= FRINGE_SHARE * signal @ signal
-        return is_outside and ratio > association.MAX_STRENGTH_RATIO and bool(is_explained)
+        return bool(explained @ signal >= FRINGE_SHARE * signal @ signal)
 
     def _is_foreign(self, incident: Incident) -> bool:
         """Return whether a neighbor lists `incident`. Alone and inside this region, it may err."""

@@ -58,6 +58,15 @@ def list_missing_parts(trail: Sequence[Segment], segment: Segment) -> list[Segme
     return [segment._replace(first_s=first_s, last_s=end_s - 1) for first_s, end_s in spans]
 
 
+def clip_trail(trail: Sequence[Segment], span: Span) -> list[Segment]:
+    """Return the parts of `trail` within `span`."""
+    return [
+        item._replace(first_s=max(item.first_s, span[0]), last_s=min(item.last_s, span[1] - 1))
+        for item in trail
+        if item.first_s < span[1] and span[0] <= item.last_s
+    ]
+
+
 def get_span(trail: Sequence[Segment]) -> Span:
     first_s, last_s = min(item.first_s for item in trail), max(item.last_s for item in trail)
     return first_s - MARGIN_S, last_s + MARGIN_S + 1

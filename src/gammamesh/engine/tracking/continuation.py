@@ -37,6 +37,10 @@ MOVING_NATS, STANDING_NATS, LISTED_NATS = 0.5, 1.3, 3.0
 A wrong id can silence a threat, and a second id only adds an alarm.
 """
 
+RESTING_NATS = 4.0
+"""[tuned] What a track needs more once it has stood for as long as the lost source would take to
+cross its circle. That source would have stopped just while it was unseen."""
+
 NEW_SOURCES_PER_S, LOG_STRENGTH_RANGE = 1.5e-6, 5.0
 """[spec] In a square of one spacing, in a district ten times as busy as a working port's mean, and
 the range of their log strengths."""
@@ -144,8 +148,15 @@ def list_successors(
     return successors
 
 
-def get_required_nats(track: Track, *, is_listed: bool) -> float:
-    nats = MOVING_NATS if track.state is TrackState.MOVING else STANDING_NATS
+def get_required_nats(track: Track, speed_m_s: float, *, is_listed: bool) -> float:
+    """Return the odds that `track` needs to continue a source that had `speed_m_s`."""
+    stood_s = track.last_s - track.changed_s
+    has_stood = stood_s > SUPPORT_S and speed_m_s * stood_s > 2 * track.estimate.radius_m
+    nats = (
+        MOVING_NATS
+        if track.state is TrackState.MOVING
+        else STANDING_NATS + RESTING_NATS * has_stood
+    )
     return nats + LISTED_NATS * is_listed
 
 

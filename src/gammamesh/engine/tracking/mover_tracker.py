@@ -27,7 +27,7 @@ from gammamesh.engine.scene.path import Path
 from gammamesh.engine.scene.path_departure import REST_SPACINGS
 from gammamesh.engine.scene.priors import Kind, Priors
 from gammamesh.engine.tracking.absence import CHANGE_ODDS
-from gammamesh.engine.tracking.continuation import list_successors
+from gammamesh.engine.tracking.continuation import MIN_SPEED_M_S, list_successors
 from gammamesh.engine.tracking.course import Course
 from gammamesh.engine.tracking.source_meter import SourceMeter, compute_absence_nats
 from gammamesh.engine.tracking.step_evidence import MAX_PATH_S
@@ -63,6 +63,10 @@ BRAKING_S = 12
 
 CONCLUSIVE_NATS, MAX_ESTIMATE_AGE_S = 4 * ESTIMATE_NATS, 12
 """[tuned] A course replaces an estimate that it has left behind: with this evidence, or by then."""
+
+MAX_SLOWDOWN, MAX_UNNOTICED_S = 2.0, 12
+"""[tuned] A departure's mean speed over its last one, and how long it goes unnoticed once the
+source is half a spacing away."""
 
 READ_SHARE = 3 / 4
 """[physics] This share of the nearest detectors surrounds a source."""
@@ -117,9 +121,34 @@ class MoverTracker:
         if find_misreading_counters(counts).mean() > 1 / 2:
             return False  # wrapped counts jump at random, which fits any path
         course, span = self._motion.propose_drift(track, fit, first_s), (first_s, first_s + 1)
-        if (path := self._paths.find_departure(track, course, span, fit)) is not None:
-            self.move(track, span, path.build_course(end_s, path.first_s), fit, path)
-        return path is not None
+        path = self._paths.find_departure(track, course, span, fit)
+        if path is None or self._is_other_source(track, path, fit):
+            return False
+        self.move(track, span, path.build_course(end_s, path.first_s), fit, path)
+        return True
+
+    def _is_other_source(self, track: Track, path: Path, fit: Fit) -> bool:
+        """Return whether `path` has jumped from a settled `track` to a source that passes by.
+
+        A path explains only one source, so it gives up a faint one for another's counts. It is then
+        farther away than its speed explains, or the counts do not show that the first has gone.
+        """
+        spacing_m, end_s = self._geometry.spacing_m, fit.end_s
+        times_s = np.arange(path.first_s, end_s + 1)
+        distances_m = np.hypot(*(path.locate(times_s) - track.estimate.point).T)
+        left_s = int(times_s[distances_m < spacing_m / 2].max(initial=path.first_s))
+        if distances_m[-1] < spacing_m or left_s < track.changed_s + SETTLING_S:
+            return False
+        speed_m_s = path.build_course(end_s, path.first_s).get_speed_m_s() + MIN_SPEED_M_S
+        travel_m = MAX_SLOWDOWN * speed_m_s * min(end_s - left_s, MAX_UNNOTICED_S)
+        if distances_m[-1] > spacing_m / 2 + travel_m:
+            return True
+        times_s = times_s[times_s >= times_s[distances_m < spacing_m].max(initial=left_s)]
+        first_s = min(int(times_s[0]), end_s - 1)
+        window = self._meter.measure_mean(track, fit, first_s, end_s, left_s)
+        passing_cps = path.strength_cps * self._geometry.compute_responses(path.locate(times_s))
+        window = window._replace(excess=window.excess - passing_cps.mean(axis=0))
+        return compute_absence_nats(window, track.signal) <= 0
 
     def _score_displacement(self, track: Track, fit: Fit, first_s: int) -> float:
         """Return the highest chi-square of a recent step in the track's position or strength."""

@@ -11,14 +11,17 @@ from gammamesh.engine.background.history import History
 from gammamesh.engine.detection.classifier import PEAK_REACH
 from gammamesh.engine.detection.rerun import Finding, Rerun
 from gammamesh.engine.geometry import Geometry
+from gammamesh.engine.incidents.association import describe_track, is_same_source
 from gammamesh.engine.incidents.lifecycle import Event, Incident, State, apply_event
 from gammamesh.engine.incidents.trails import (
+    Segment,
     extend_trail,
     get_span,
     list_missing_parts,
     measure_mismatches,
 )
 from gammamesh.engine.parameters import PARAMETERS
+from gammamesh.engine.tracking.pauses import Pauses
 from gammamesh.engine.tracking.track import Track, TrackState
 from gammamesh.engine.tracking.tracker import FRINGE_SHARE, is_late
 
@@ -30,8 +33,9 @@ MIN_MASK_S = 4
 
 
 class PastSources:
-    def __init__(self, geometry: Geometry, history: History) -> None:
+    def __init__(self, geometry: Geometry, history: History, pauses: Pauses) -> None:
         self._spacing_m, self._history, self._state = geometry.spacing_m, history, history.state
+        self._geometry, self._pauses = geometry, pauses
 
     def is_followed(self, rerun: Rerun, finding: Finding) -> bool:
         """Return whether the region knows the later course of `finding` from timely readings."""
@@ -46,10 +50,30 @@ class PastSources:
         for finding in rerun.list_findings():
             if not finding.is_complete and (is_last or rerun.is_confirmed(finding)):
                 finding.is_complete = is_last or rerun.has_ended(finding)
+                self._adopt_departure(rerun, finding)
                 self._adopt_finding(rerun, finding)
 
+    def _adopt_departure(self, rerun: Rerun, finding: Finding) -> None:
+        """Tell the region when the source of `finding` left the last place where it had stood."""
+        stays = [
+            (change.end, change.point)
+            for change in rerun.list_changes(finding)
+            if change.end and change.end != change.start
+        ]
+        if not stays:
+            return
+        (departure, point), track = max(stays), finding.incident.live_track
+        has_left = track is None or math.dist(track.estimate.point, point) > self._spacing_m
+        if has_left and (incident := self._find_incident(rerun, finding)):
+            self._pauses.apply_departure(incident, point, departure)
+
     def _adopt_finding(self, rerun: Rerun, finding: Finding) -> None:
-        state, incident = self._state, self._find_incident(rerun, finding)
+        state, incidents = self._state, self._list_incidents(rerun, finding)
+        incident = incidents[0] if incidents else None
+        if incident and incident.id and not _is_replaceable(incident, finding):
+            for other in incidents[1:]:
+                if _is_replaceable(other, finding) and other.live_track is None:
+                    self._merge_past_incident(other, incident, rerun.first_s)
         if incident is None and finding.best and not self._may_be_known_later(finding):
             state.incidents.append(incident := Incident(since_s=state.time_s))
         if incident is None:
@@ -81,25 +105,56 @@ class PastSources:
         )
 
     def _find_incident(self, rerun: Rerun, finding: Finding) -> Incident | None:
-        """Return the region's incident whose trail is that of `finding`.
+        return next(iter(self._list_incidents(rerun, finding)), None)
+
+    def _list_incidents(self, rerun: Rerun, finding: Finding) -> list[Incident]:
+        """Return the region's incidents whose trails are that of `finding`, the timely ones first.
 
         In each second, a trail counts only for the source of the rerun that is nearest to it.
         """
         incidents = [item for item in self._state.incidents if item.state is not State.MERGED]
-        if finding.origin in incidents:
-            return finding.origin
-        if not (trail := finding.incident.trail):
-            return None
-        span, best, best_s = get_span(trail), None, 0
-        trails = [trail, *(item.incident.trail for item in rerun.list_findings())]
+        origins = [item for item in incidents if item is finding.origin]
+        # An unnamed origin may only hold a track that another incident has replaced.
+        is_named = any(item.id or item.state is not State.ENDED for item in origins)
+        if is_named or not (trail := finding.incident.trail):
+            return origins
+        others = [item for item in rerun.list_findings() if item is not finding]
+        trails = [trail] + [
+            [*item.incident.trail, *_build_open_segment(item.incident.track, rerun.state.time_s)]
+            for item in others
+        ]
+        span, matches = get_span(trail), {}
         for incident in incidents:
+            is_taken = incident.track and any(item.adopted is incident.track for item in others)
+            if incident in origins or is_taken or not self._may_be_source(rerun, finding, incident):
+                continue
             rows = np.array(
                 [measure_mismatches(incident.trail, item, span, self._spacing_m) for item in trails]
             )
             matched_s = int(np.count_nonzero((rows[0] < 1) & (rows.argmin(axis=0) == 0)))
-            if matched_s > best_s and matched_s >= min(MATCHED_S, np.isfinite(rows[0]).sum() / 2):
-                best, best_s = incident, matched_s
-        return best
+            if matched_s and matched_s >= min(MATCHED_S, np.isfinite(rows[0]).sum() / 2):
+                is_timely = incident.id is not None and not _is_replaceable(incident, finding)
+                matches[incident] = is_timely and matched_s >= MATCHED_S, matched_s
+        return sorted(matches, key=matches.__getitem__, reverse=True) + origins
+
+    def _merge_past_incident(self, incident: Incident, survivor: Incident, first_s: int) -> None:
+        """Withdraw what reruns added from `first_s` on, of a source that `survivor` subtracts."""
+        if (track := incident.track) is not None:
+            self._withdraw_changes(track, first_s)
+            self._state.tracks.remove(track)
+        incident.track, incident.merged_into = None, survivor.id
+        apply_event(incident, Event.MERGED, self._state.time_s)
+
+    def _may_be_source(self, rerun: Rerun, finding: Finding, incident: Incident) -> bool:
+        """Return whether `finding` fits what timely readings say of `incident` at that time.
+
+        The place and the seconds are left to the trails.
+        """
+        track, best, geometry = incident.track, finding.best, self._geometry
+        if not (track and best) or is_late(track) or track.changed_s > best.last_s:
+            return True
+        own = describe_track(geometry, self._state.changes, track)._replace(first_s=0)
+        return is_same_source(0.0, own, describe_track(geometry, rerun.state.changes, best))
 
     def _replace_track(
         self, incident: Incident, finding: Finding, changes: list[Change], span: Span
@@ -172,6 +227,13 @@ class PastSources:
         for span in filter(None, (change.start, change.end)):
             self._history.reopen(span)
         return self._state.add_change(change)
+
+
+def _build_open_segment(track: Track | None, time_s: int) -> list[Segment]:
+    """Return the stay of a standing `track` up to `time_s`. Its trail lags by up to a page."""
+    if track is None or track.state is not TrackState.STANDING:
+        return []
+    return [Segment(track.changed_s, time_s, *track.estimate[:2])]
 
 
 def _build_past_change(change: Change, span: Span) -> Change:

@@ -79,11 +79,17 @@ class Track(Struct, eq=False, kw_only=True):
         """When it was found, or last found to move."""
         return max(self.found_s, self.followed_s)
 
+    def list_changes(self, changes: dict[int, Change]) -> list[Change]:
+        """Return those of `changes` that are its own, with the standing one last."""
+        return [
+            changes[key] for key in (*self.earlier_change_ids, self.change_id) if key in changes
+        ]
+
     def get_possible_stay(self, changes: dict[int, Change]) -> Span:
         """Return the earliest second in which it may have arrived, and the latest it may have left.
 
         `first_s` and `last_s` bound only the cited readings, which may be a part of a backlog.
         """
-        own = [changes[key] for key in changes.keys() & {self.change_id, *self.earlier_change_ids}]
+        own = self.list_changes(changes)
         first_s = min([self.first_s, *(change.start[0] for change in own)])
         return first_s, max([self.last_s, *(change.end[1] for change in own if change.end)])

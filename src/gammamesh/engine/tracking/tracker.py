@@ -610,17 +610,33 @@ class Tracker:
         was_seen = self._cites_readings_near(track, estimate.point)
         cited_s = track.citation.first_s if track.citation else span[0]
         elapsed_s = (first_s + fit.end_s - cited_s - track.last_s) / 2
-        self.set_estimate(track, estimate, window, point, first_s, fit.end_s)
         has_moved = is_displaced(previous, estimate)
+        is_settled = track.changed_s + SETTLING_S <= span[0]
+        is_beside = has_moved and was_seen and distance_m >= self._geometry.spacing_m / 2
+        if is_settled and is_beside and has_risen and growth > min_growth:
+            # A source that moves does not gain strength, so this one stays and another has come.
+            return self._add_further_source(track, window, span, estimate.point, fit)
+        self.set_estimate(track, estimate, window, point, first_s, fit.end_s)
         # A further source beside a settled one shifts the centroid, although neither moves.
         is_joined = has_risen and growth > 0 and distance_m < self._geometry.spacing_m / 2
-        is_joined = is_joined and track.changed_s + SETTLING_S <= span[0]
+        is_joined = is_joined and is_settled
         if has_moved or growth > min_growth:
             track.changed_s = fit.end_s - 1
         self.changes.add_standing_change(track, self.changes.end_change(track, span), window.excess)
         if has_moved and was_seen and not is_joined:
             self.start_motion(track, compute_velocity(previous.point, estimate.point, elapsed_s))
         return True
+
+    def _add_further_source(
+        self, track: Track, window: Measurement, start: Span, point: Point, fit: Fit
+    ) -> bool:
+        """Give a track to what `window` has beyond `track`. Return whether that is a source."""
+        window = window._replace(excess=window.excess - track.signal)
+        estimate = self._meter.locate_source(window, point, track.estimate.attenuation_per_m)
+        if estimate is not None:
+            further = self.add_track(estimate, window.excess, start, start[1] - 1, fit.end_s - 1)
+            track.is_companion = further.is_companion = True
+        return estimate is not None
 
     def _cites_readings_near(self, track: Track, point: Point) -> bool:
         """Return whether `track` cites over half as many readings near `point` as of any slot."""

@@ -1,0 +1,30 @@
+# When an id continues
+
+## Problem
+
+An id carries an operator's response, so a source that takes another's id may not sound. In 19 `working-port` seeds from 6300000, 19 of 149 threats shared an id.
+Each was traced:
+
+| How the id passed | Fix |
+|---|---|
+| A rise beside a settled source shifted its estimate, and counted as its move. | If the source also gained strength, the rise gets a track of its own. |
+| A new track at the place of an ended one took its id at any strength, such as 3.8 cps after 34. | `is_same_source` requires place, time and strength. |
+| A standing track continued a moving source that was lost a minute or two before. | It needs 4 nats more once it has stood for long enough to tell. |
+| A faint settled source's path jumped 75 to 105 m to one that passed. | The path's speed must explain the distance, and the first place must be empty. |
+| A moving track slid onto a standing source, or the reverse. | Each estimate is tested against the incident's established record. If it fails, the track opens a new incident. |
+
+## Options
+
+| Option | Result |
+|---|---|
+| 5 nats for every standing track | The 19 fell to 7. But a moving source is first fitted as standing, so one that was hidden for 25 or 40 s got a second id. Its odds were 3.9 and 2.8 nats. |
+| 4 nats more after 8 s of standing | A walker of 4.2 cps who was found again after 114 s got a second id: in 19 s she had not left her circle. The time now depends on the lost source's speed. |
+| A new id for any standing estimate that jumps by a spacing | Two recorded seeds got second ids from one poor fit. The desk sounds for such a jump anyway, so the limit is 1.75 spacings. |
+| A record is established 45 s after its onset | An onset in an outage made a first estimate of 35 cps, for 3.5, the reference. It is now 45 s after the track was found. |
+| A strength test for every moving track | In rain, a standing source was fitted as moving with 0.2 cps, and got a second id. Within 0.7 spacings of where it stood, a source keeps its id. |
+| Require a path to beat the old source plus a new one, in one joint fit | Not tried. It would keep the first source listed where the last rule above only renames the track. |
+
+## Still open
+
+A faint source that arrives within a lost walker's reach, and is found within seconds, takes that id (`tests/engine/test_ids_beside_movers.py`). So does a source that
+passes with a similar strength just as a settled one leaves. The counts of those seconds fit one source as well as two.

@@ -1,0 +1,47 @@
+"""A standing source and one that moves beside it never share an id."""
+
+import pytest
+
+from tests.engine.builders.backfill import add_passing_source
+from tests.engine.synthetic import START_S, SyntheticSite, build_layout
+
+POINT, CHANGE_S = (130.0, 130.0), START_S + 150
+OPEN_BUG = pytest.mark.xfail(raises=AssertionError, reason="journal/incident-identity.md")
+
+
+def build_site(seed, duration_s):
+    return SyntheticSite(duration_s, seed, build_layout(7, seed=seed))
+
+
+def list_shared_ids(site, is_standing, is_other):
+    """Return the ids that are listed for both sources. Each must be listed."""
+    sources = [source for decision in site.replay()[1] for source in decision.sources]
+    own_ids, other_ids = (
+        {s.incident for s in sources if test(s)} for test in (is_standing, is_other)
+    )
+    assert own_ids and other_ids
+    return sorted(own_ids & other_ids)
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_a_strong_source_that_appears_beside_a_settled_one_gets_its_own_id(seed):
+    site = build_site(seed, 200)
+    site.add_source(POINT, 5, START_S + 10)
+    add_passing_source(site, (160, 135), (1.3, 0), 70, CHANGE_S, 50)
+    assert not list_shared_ids(site, lambda s: s.last_s < CHANGE_S, lambda s: s.strength_cps > 40)
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_a_faint_source_where_a_strong_one_vanished_gets_its_own_id(seed):
+    site = build_site(seed, 280)
+    add_passing_source(site, (120, 270), (0, -1.6), 60, CHANGE_S - 90, 90)
+    site.add_source(POINT, 5, CHANGE_S - 10)
+    assert not list_shared_ids(site, lambda s: s.strength_cps > 40, lambda s: s.strength_cps < 10)
+
+
+@pytest.mark.parametrize("seed", [0, pytest.param(1, marks=OPEN_BUG), 2])
+def test_a_source_that_stands_does_not_continue_a_distant_lost_one(seed):
+    site = build_site(seed, 300)
+    add_passing_source(site, (20, 40), (1.5, 0), 6, CHANGE_S - 90, 90)
+    site.add_source((170, 130), 3.5, CHANGE_S + 50)
+    assert not list_shared_ids(site, lambda s: s.y_m < 80, lambda s: s.y_m > 100)
