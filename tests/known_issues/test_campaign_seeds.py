@@ -47,7 +47,7 @@ FAILING_SEEDS = {
     "removal": "3640012",
     "container": "3532000",
     "failover": "2000015",
-    "hotspot": "3310030 3640013",
+    "hotspot": "3310030",
     "yard": "2000027",
     "stacks": "0 2000049 2000080 2000113",
 }
