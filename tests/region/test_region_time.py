@@ -319,3 +319,15 @@ def test_a_report_that_waits_in_a_paused_desk_does_not_hide_the_downtime():
     gaps_s = [decision.gap_s for _, decision in desk.decisions[0] if decision.gap_s]
     assert any(last_s - first_s > 110 for first_s, last_s in gaps_s)
     assert all(abs(node.get_time_error_s()) < 2 for node in cluster.nodes[0])
+
+
+def test_a_source_beside_a_border_has_one_incident_after_all_clocks_were_ahead():
+    cluster = start_cluster(TWO_REGIONS)
+    for record in cluster.checker.regions:
+        record.may_have_wrong_time = True
+    for error_s in 3600, 0:
+        set_clock_errors(cluster, [*cluster.nodes[0], *cluster.nodes[1]], error_s)
+        cluster.run_for(120)
+    plant_source(cluster, Random(0), 0, 30.0)
+    cluster.run_for(40)
+    assert sum(len(record.decisions[-1].sources) for record in cluster.checker.regions) == 1

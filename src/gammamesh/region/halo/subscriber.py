@@ -153,7 +153,8 @@ class HaloSubscriber:
             neighbor.missing_s = neighbor.missing_s[0], sent_s
         elif neighbor.sent_s and sent_s - neighbor.sent_s > SILENCE_TIMEOUT_S:
             neighbor.missing_s = (neighbor.missing_s or [neighbor.sent_s])[0], sent_s
-        if sent_s >= neighbor.sent_s or neighbor.is_dropped(now):
+        is_newest = sent_s >= neighbor.sent_s or _is_future(neighbor.sent_s, log_time, timeline)
+        if is_newest or neighbor.is_dropped(now):
             neighbor.rank, neighbor.sent_s = split_replica_address(peer)[1], sent_s
             own_digest = compute_digest((neighbor.decision, neighbor.context_digest))
             digests = neighbor.layout_digest, own_digest
@@ -192,7 +193,10 @@ class HaloSubscriber:
         if update.pins is not None:
             self._finish_request(neighbor, update.sent_s, update.pins.is_complete)
         is_dropped, neighbor.accepted_at = neighbor.is_dropped(now), now
-        if (update.sent_s, update.decision) < neighbor.update_key and not is_dropped:
+        is_superseded = (update.sent_s, update.decision) < neighbor.update_key
+        if is_superseded and not (
+            is_dropped or _is_future(neighbor.update_key[0], log_time, timeline)
+        ):
             return
         neighbor.update_key = update.sent_s, update.decision
         if sources is not None:
@@ -310,6 +314,11 @@ class HaloSubscriber:
             )
             payload = messages.HALO_REQUEST + msgspec.msgpack.encode(request)
             self._radio.send(peer, payload, Priority.FRESH, now, delay_s=REQUEST_DELAY_S)
+
+
+def _is_future(sent_s: int, log_time: float, timeline: Timeline) -> bool:
+    """An accepted `sent_s` is in the future only after a step back, and then orders nothing."""
+    return sent_s > log_time - timeline.correction_s + MAX_FUTURE_S
 
 
 def _is_timely(
