@@ -101,6 +101,9 @@ def test_a_late_rad_pro_reply_is_not_taken_for_a_later_polls(clock, delays_s):
     ("model", "records", "expected"),
     [
         (b"GMC-320Re 4.26", [b"\x80\x1c", b"\x00", b"\x01\x00\x00\x03"], [28, -1, 256, 3]),
+        (b"GMC-600+Re 1.14", [b"\0\x1c"], [28]),
+        (b"GMC-500+Re 1.17", [b"\0\x1c"], [28]),
+        (b"GMC-500+Re 1.18", [b"\0\0\0\x1c"], [28]),
         (b"GMC-500+Re 2.42", [b"\0\0\0\x1c", b"\0\0", b"\0\1\0\0"], [28, -1, 65536]),
     ],
 )

@@ -26,7 +26,10 @@ MAX_REPLY_DELAY_S = 0.5
 REPLY_TIMEOUT_S = 0.8
 RAD_PRO_REPLY = re.compile(rb"OK (\d{1,10})\r?\n")
 RAD_PRO_MODULUS = 1 << 32
-GMC_SHORT_MODELS = re.compile(rb"GMC-?(?:2[08]0|3[02]0|SE)")
+GMC_SHORT_MODELS = re.compile(
+    rb"GMC-?(?:2[08]0|3[02]0|SE|(?:500|600\+?)Re ?1\.|500\+Re ?1\.(?:0|1[0-7]))"
+)
+"""Matches the models, and the firmware versions of later models, whose records have 2 bytes."""
 GMC_SHORT_MASK = 0x3FFF
 GMC_RECORD_GAP_S = 0.1
 OPEN_GAMMA_CHANNEL_COUNT = 4096
