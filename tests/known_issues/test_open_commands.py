@@ -1,0 +1,122 @@
+"""Wrong results of `coverage`, `replay`, `export` and `plan`."""
+
+import json
+import math
+
+import numpy as np
+import pytest
+import shapely
+
+from gammamesh.importers.site_file import write_site
+from gammamesh.model.address import is_detector
+from gammamesh.model.errors import InputError
+from gammamesh.planning.deployment.master import read_master, sort_restarts
+from gammamesh.simulator.ground_truth.scenario import Scenario, SourceTruth
+from gammamesh.simulator.ground_truth.world import World
+from gammamesh.storage.archive_writer import ArchiveWriter
+from tests.planning.sites import build_lattice, build_site
+from tests.planning.test_plan_command import read_processes, write_hosts
+from tests.runtime.test_export import FIRST_S, draw_counts, nodes, run_gammamesh  # noqa: F401
+
+SITE = build_site(build_lattice(6, 6))
+
+
+@pytest.fixture
+def directory(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    write_site(tmp_path / "site.csv", SITE)
+    return tmp_path
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="only the regions' rectangles are surveyed")
+def test_coverage_counts_all_declared_land(directory):
+    pier = shapely.box(-20, -20, 780, 780)
+    feature = {"type": "Feature", "properties": {"kind": "pier"}}
+    text = json.dumps(feature | {"geometry": pier.__geo_interface__})
+    (directory / "outlines.geojson").write_text(text)
+    report = json.loads(
+        run_gammamesh("coverage site.csv --outlines outlines.geojson --json").stdout
+    )
+    assert report["land_m2"] + report["excluded_m2"] > 0.9 * pier.area
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="only `plan` scores the calibration's counts")
+def test_replay_names_a_source_that_came_and_left_in_the_calibration(directory):
+    source = SourceTruth(x_m=100, y_m=130, strength_cps=30, start_s=600, end_s=1200)
+    np.save(directory / "counts.npy", World(SITE, Scenario(sources=(source,))).draw_counts(0, 1900))
+    summary = run_gammamesh("replay site.csv counts.npy --calibration-s 1800").stderr
+    assert "source" in summary.lower()
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="`export` has no message for expired segments")
+def test_export_names_expired_counts(nodes):  # noqa: F811
+    nodes.append_counts(FIRST_S, draw_counts(200))
+    for database in nodes.databases.values():
+        for region in nodes.histories:
+            ArchiveWriter(database.file.writer, region).expire_segments(130, math.inf)
+    assert "expire" in run_gammamesh(f"export night --nodes . --from {FIRST_S}").output
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="`plan` writes its files before it calibrates")
+def test_a_calibration_that_exhausts_the_memory_leaves_no_plan(directory, monkeypatch):
+    def exhaust_memory(*_):
+        raise MemoryError
+
+    monkeypatch.setattr("gammamesh.runtime.preparation.calibrate_region", exhaust_memory)
+    np.save(directory / "counts.npy", World(SITE, Scenario()).draw_counts(0, 600))
+    with pytest.raises((MemoryError, InputError)):
+        run_gammamesh("plan site.csv plan --local --counts counts.npy")
+    assert not (directory / "plan/node-0.plan").exists()
+
+
+def list_unrouted_detectors(plans):
+    """Return the addresses in `plans` that reach no node over links that both ends have."""
+    unrouted, routed = dict(plans), set()
+    while reached := {
+        address
+        for address, plan in unrouted.items()
+        for parent in plan.parents
+        if not is_detector(parent) or (parent in routed and address in plans[parent].link_keys)
+    }:
+        routed |= reached
+        unrouted = {address: plan for address, plan in plans.items() if address not in routed}
+    return list(unrouted)
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="relays restart first, and drop their old links")
+def test_the_rollout_of_a_split_cuts_off_no_detector_that_awaits_its_restart(
+    directory, monkeypatch
+):
+    def read_detectors():
+        processes = read_processes(directory).items()
+        return {name: plan.detectors[0] for name, plan in processes if len(plan.detectors) == 1}
+
+    monkeypatch.setattr("gammamesh.cli.plan.inherit_states", lambda _, network, *__: network)
+    rows = [f"{name},detector,192.0.2.{100 + i},8610\n" for i, name in enumerate(SITE.ids)]
+    write_hosts(directory, "abc", "".join(rows))
+    run_gammamesh("plan site.csv plan --hosts hosts.csv")
+    previous, running = read_master(directory / "plan"), read_detectors()
+    run_gammamesh("plan site.csv plan --revise --split 0")
+    revised, cut_off = read_detectors(), set()
+    awaiting = {plan.address for plan in running.values()}
+    for name in sort_restarts(previous, read_master(directory / "plan"), list(revised)):
+        awaiting.remove(running[name].address)
+        running[name] = revised[name]
+        plans = {plan.address: plan for plan in running.values()}
+        cut_off |= awaiting.intersection(list_unrouted_detectors(plans))
+    assert not cut_off
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="the times are taken for a unit of Unix time")
+def test_times_in_ticks_since_1601_are_read_or_refused_as_such(directory):
+    counts = World(SITE, Scenario()).draw_counts(0, 300)
+    ticks = (FIRST_S + 11_644_473_600 + np.arange(len(counts))) * 10**7
+    header = ",".join(["timestamp", *SITE.ids])
+    rows = np.column_stack([ticks, counts])
+    np.savetxt(directory / "counts.csv", rows, "%d", ",", header=header, comments="")
+    message = ""
+    try:
+        run_gammamesh("replay site.csv counts.csv")
+    except InputError as error:
+        message = str(error)
+    assert not message or "1601" in message
