@@ -15,6 +15,7 @@ from gammamesh.engine.counters.diagnosis import OVERLOAD_CPS, OVERLOAD_RATIO
 from gammamesh.engine.counters.overload import find_overloaded, is_wrapped_everywhere
 from gammamesh.engine.detection.apollonius import list_candidates
 from gammamesh.engine.detection.hypotheses import compute_log_density
+from gammamesh.engine.detection.occlusion import OcclusionTest
 from gammamesh.engine.detection.strength_fit import fit_strengths
 from gammamesh.engine.geometry import Geometry, build_grid
 from gammamesh.engine.pacing import offer_pause
@@ -27,6 +28,12 @@ RADIUS_FACTOR = 1.08
 
 POSITION_FLOOR = 0.08
 """Added to the radius in quadrature for survey errors and shielding, in detector spacings."""
+
+MIN_MODE_SHARE = 0.05
+"""[spec] A second mode with this share of the posterior belongs in the 95% circle."""
+
+SIGHTLINE_RADIUS_M = 0.01
+"""A sightline names its detectors by position, because a plan revision can change their slots."""
 
 STRENGTH_FLOOR = 0.07
 _UNIT_GRID = build_grid(np.linspace(-1, 1, 15), np.linspace(-1, 1, 15))
@@ -68,7 +75,8 @@ class Estimate(NamedTuple):
     """`log_sd` is the standard deviation of log(strength_cps). `statistic` is in nats.
 
     `mode` is the likeliest position and strength. It fits the readings better than the means do
-    when the posterior is a ring around one detector.
+    when the posterior is a ring around one detector. For a source behind walls, its strength is
+    what the walls pass, and `sightlines` has the x_m, y_m and gain of each detector that gets more.
     """
 
     point: Point
@@ -79,6 +87,7 @@ class Estimate(NamedTuple):
     attenuation_per_m: float
     saturated: bool = False
     mode: tuple[Point, float] | None = None
+    sightlines: tuple[tuple[float, float, float], ...] = ()
 
 
 class JointEstimate(NamedTuple):
@@ -102,6 +111,10 @@ def compute_radius_m(deviations_m: Floats, weights: Floats) -> float:
     distances_m = np.hypot(*deviations_m.T)
     order = distances_m.argsort()
     return float(np.interp(0.95, weights[order].cumsum(), distances_m[order]))
+
+
+def _widen_radius(geometry: Geometry, radius_m: float) -> float:
+    return math.hypot(RADIUS_FACTOR * radius_m, POSITION_FLOOR * geometry.spacing_m)
 
 
 def _list_plateau(window: Measurement) -> Indexes:
@@ -177,6 +190,16 @@ class SourceFit:
         return self._build_estimate(
             center, points[weights.argmax()], radius_m, math.exp(log_strength), log_variance
         )
+
+    def enclose_modes(self, estimate: Estimate, other: Floats) -> Estimate:
+        """Return `estimate` with a radius that includes a mode at `other`, if that is likely."""
+        self._select_nuisances(np.array(estimate.point))
+        grid_m = estimate.radius_m * _UNIT_GRID[::2]
+        points = np.concatenate([estimate.point + grid_m, other + grid_m])
+        weights = self._compute_posterior(points)[0]
+        if weights[len(grid_m) :].sum() < MIN_MODE_SHARE:
+            return estimate
+        return estimate._replace(radius_m=estimate.radius_m + math.dist(estimate.point, other))
 
     def _evaluate(self, points: Floats, count: int | None = None) -> Floats:
         """Return [3, points] as `fit_strengths` does, from the nearest `count` detectors."""
@@ -275,9 +298,7 @@ class SourceFit:
         responses = self._geometry.compute_responses(mode[None], slots, self._attenuation_per_m)[0]
         return Estimate(
             point=(float(center[0]), float(center[1])),
-            radius_m=math.hypot(
-                RADIUS_FACTOR * radius_m, POSITION_FLOOR * self._geometry.spacing_m
-            ),
+            radius_m=_widen_radius(self._geometry, radius_m),
             strength_cps=float(strength_cps),
             log_sd=math.sqrt(log_variance + STRENGTH_FLOOR**2),
             statistic=compute_statistic(window, responses),
@@ -292,6 +313,8 @@ def predict_excess(geometry: Geometry, estimate: Estimate) -> Floats:
     point, strength_cps = estimate.mode or (estimate.point, estimate.strength_cps)
     responses = geometry.compute_responses(np.array([point]), None, estimate.attenuation_per_m)
     excess: Floats = strength_cps * responses[0]
+    for x_m, y_m, gain in estimate.sightlines if estimate.mode else ():
+        excess[geometry.compute_distances_m((x_m, y_m)) < SIGHTLINE_RADIUS_M] *= gain
     return excess
 
 
@@ -349,7 +372,57 @@ class Locator:
         readings = np.array([model, window.excess, window.background])
         if is_wrapped_everywhere(*readings[:, window.reading_count > 0]):
             return self._enclose_plateau(window)
-        return None if is_lost else estimate
+        if is_lost or estimate is None:
+            return None
+        return self.locate_occluded(window, estimate) or self.enclose_mirror(window, estimate)
+
+    def enclose_mirror(self, window: Measurement, estimate: Estimate) -> Estimate:
+        """Widen `estimate` if its image across its two nearest masts fits `window` about as well.
+
+        A row of detectors has the same counts for a source on either side.
+        """
+        geometry, slots = self._geometry, self.select_slots(window, estimate.point)
+        others = slots[geometry.groups[slots] != geometry.groups[slots[:1]]]
+        if estimate.saturated or not len(others):
+            return estimate
+        origin, end = (complex(*geometry.get_point(slot)) for slot in (slots[0], others[0]))
+        point = complex(*estimate.point)
+        image = origin + (end - origin) * ((point - origin) / (end - origin)).conjugate()
+        if abs(image - point) < 2 * estimate.radius_m:  # one mode, which the fit has integrated
+            return estimate
+        middle = (image + point) / 2
+        inputs = slots, window.select(slots), (middle.real, middle.imag), estimate.attenuation_per_m
+        fit = SourceFit(geometry, self._config, *inputs)
+        return fit.enclose_modes(estimate, np.array([image.real, image.imag]))
+
+    def locate_occluded(self, window: Measurement, estimate: Estimate) -> Estimate | None:
+        """Return a source behind walls, if `estimate` misfits `window` and walls explain that."""
+        if estimate.saturated:
+            return None
+        geometry, slots = self._geometry, self.select_slots(window, estimate.point)
+        window, typical_cps = window.select(slots), get_typical_strength(geometry, self._config)
+        variances = window.variance + window.excess.clip(0) / window.reading_count
+        source = OcclusionTest(geometry, slots, window.excess, variances, typical_cps).find_source(
+            predict_excess(geometry, estimate)[slots], estimate.attenuation_per_m
+        )
+        if source is None:
+            return None
+        x_m, y_m = center = source.weights @ source.points
+        sightlines = np.column_stack([geometry.positions[slots, :2], source.gains])
+        estimate = Estimate(
+            point=(float(x_m), float(y_m)),
+            radius_m=_widen_radius(
+                geometry, compute_radius_m(source.points - center, source.weights)
+            ),
+            strength_cps=math.exp(source.log_strength),
+            log_sd=math.sqrt(source.log_variance + STRENGTH_FLOOR**2),
+            statistic=0.0,
+            attenuation_per_m=geometry.attenuation_per_m,
+            mode=(source.mode, source.passed_cps),
+            sightlines=tuple(map(tuple, sightlines[source.gains > 1].tolist())),
+        )
+        statistic = compute_statistic(window, predict_excess(geometry, estimate)[slots])
+        return estimate._replace(statistic=statistic) if estimate.sightlines else None
 
     def _enclose_plateau(self, window: Measurement) -> Estimate:
         """Return the center of a uniform `window`, and the least strength that lifts it all."""
@@ -400,7 +473,8 @@ class Locator:
         )
         closer_m = np.maximum(distances_m - estimate.radius_m / 2, distances_m / 1.5)
         clear_air = estimate._replace(
-            attenuation_per_m=min(estimate.attenuation_per_m, geometry.attenuation_per_m)
+            attenuation_per_m=min(estimate.attenuation_per_m, geometry.attenuation_per_m),
+            mode=None if estimate.sightlines else estimate.mode,
         )
         ceiling: Floats = predict_excess(geometry, clear_air) * (distances_m / closer_m) ** 2
         return ceiling

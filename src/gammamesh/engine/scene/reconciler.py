@@ -306,7 +306,7 @@ class Reconciler:
         if (
             misread_count > 0
             or is_overloaded
-            or any(_is_plateau(track) for track in self._state.tracks)
+            or any(_is_plateau(track) or self._is_occluded(track) for track in self._state.tracks)
         ):
             return False, []
         earlier = stored.components
@@ -338,6 +338,15 @@ class Reconciler:
             self._list_suspects(result)
             self._mark_refuted_tracks(result)
         return any(changes), search.rises_s
+
+    def _is_occluded(self, track: Track) -> bool:
+        """Return whether `track` stands behind walls, which no component can fit.
+
+        An accepted one is background once its arrival has left the history.
+        """
+        if track.state is not TrackState.STANDING or not track.estimate.sightlines:
+            return False
+        return track.found_s >= self._state.edges_s.item(0) or not self._is_accepted(track)
 
     def _search_scene(
         self, tracks: dict[int, Track], fit: Fit, *, has_core: bool = False

@@ -320,7 +320,9 @@ class Tracker:
         """Give `track` the scene's estimate, citing `window`. Return whether it has one."""
         if (joint := self.joint_estimates.get(track)) is None:
             return False
-        estimate = joint.estimate
+        if self._locator.locate_occluded(window, joint.estimate):  # the scene has no walls
+            return False
+        estimate = self._locator.enclose_mirror(window, joint.estimate)
         slots = self._locator.select_slots(window, estimate.point)
         responses = predict_excess(self._geometry, estimate)[slots]
         estimate = estimate._replace(statistic=compute_statistic(window.select(slots), responses))
