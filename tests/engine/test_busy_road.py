@@ -67,3 +67,18 @@ def test_traffic_does_not_extend_the_quarantine_of_a_recovered_detector(seed):
     assert monitor.get_health().quarantined_slots == (FAULTY_SLOT,)
     monitor.advance(site.end_s - 1)
     assert monitor.get_health().quarantined_slots == ()
+
+
+def test_chance_does_not_keep_restarting_a_long_hold():
+    """A detector's third quarantine as `bursting` lasts 7,680 s, or 240 tests."""
+    site, slots = SyntheticSite(7900), range(1, 100, 8)
+    counts = site.draw_counts()
+    monitor = site.create_monitor(counts)
+    for slot in slots:
+        monitor.review.quarantines.add(slot, DetectorFault.BURSTING, START_S)
+        monitor.review.history.state.quarantines[slot].count = 3
+    monitor.add_counts(START_S, counts[START_S:])
+    monitor.advance(START_S + 7600)
+    assert len(monitor.get_health().quarantined_slots) == len(slots)
+    monitor.advance(site.end_s - 1)
+    assert len(monitor.get_health().quarantined_slots) <= 1

@@ -17,7 +17,7 @@ from gammamesh.engine.detection.apollonius import list_candidates
 from gammamesh.engine.detection.hypotheses import compute_log_density
 from gammamesh.engine.detection.occlusion import OcclusionTest
 from gammamesh.engine.detection.strength_fit import fit_strengths
-from gammamesh.engine.geometry import Geometry, build_grid
+from gammamesh.engine.geometry import SHARED_POSITION_SPACINGS, Geometry, build_grid
 from gammamesh.engine.pacing import offer_pause
 from gammamesh.model.config.detection import DetectionConfig
 
@@ -312,9 +312,10 @@ def predict_excess(geometry: Geometry, estimate: Estimate) -> Floats:
     """Return the excess cps that `estimate` adds at each slot."""
     point, strength_cps = estimate.mode or (estimate.point, estimate.strength_cps)
     responses = geometry.compute_responses(np.array([point]), None, estimate.attenuation_per_m)
-    excess: Floats = strength_cps * responses[0]
+    gains = np.ones(geometry.slot_count)
     for x_m, y_m, gain in estimate.sightlines if estimate.mode else ():
-        excess[geometry.compute_distances_m((x_m, y_m)) < SIGHTLINE_RADIUS_M] *= gain
+        gains[geometry.compute_distances_m((x_m, y_m)) < SIGHTLINE_RADIUS_M] = gain
+    excess: Floats = strength_cps * gains * responses[0]
     return excess
 
 
@@ -382,11 +383,13 @@ class Locator:
         A row of detectors has the same counts for a source on either side.
         """
         geometry, slots = self._geometry, self.select_slots(window, estimate.point)
-        others = slots[geometry.groups[slots] != geometry.groups[slots[:1]]]
+        positions = geometry.positions[slots, :2] @ (1, 1j)
+        others = positions[
+            abs(positions - positions[:1]) > SHARED_POSITION_SPACINGS * geometry.spacing_m
+        ]
         if estimate.saturated or not len(others):
             return estimate
-        origin, end = (complex(*geometry.get_point(slot)) for slot in (slots[0], others[0]))
-        point = complex(*estimate.point)
+        origin, end, point = complex(positions[0]), complex(others[0]), complex(*estimate.point)
         image = origin + (end - origin) * ((point - origin) / (end - origin)).conjugate()
         if abs(image - point) < 2 * estimate.radius_m:  # one mode, which the fit has integrated
             return estimate
