@@ -12,12 +12,14 @@ from gammamesh.planning.topology.regions import plan_regions
 from gammamesh.replay.network import OfflineNetwork, calibrate_regions
 from tests.engine.builders.false_clears import assert_located
 from tests.engine.builders.verified_history import assert_never_clear
+from tests.engine.builders.walls import assert_located_and_never_clear
 from tests.engine.synthetic import (
     CONFIG,
     START_S,
     SyntheticSite,
     build_layout,
     get_standing_decision,
+    list_incidents,
 )
 from tests.planning.sites import build_site
 
@@ -85,6 +87,20 @@ def test_a_hot_detector_without_a_fringe_returns_to_clear(seed):
     _, decisions = site.replay()
     assert get_standing_decision(decisions, ONSET_S + 1500).verdict is Verdict.CLEAR
     assert decisions[-1].verdict is Verdict.CLEAR
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_a_doubled_detector_without_a_fringe_is_located_until_it_recovers(seed):
+    """A source of 4 cps in a garage has the same counts."""
+    site, end_s = SyntheticSite(3000, seed), START_S + 2700
+    site.rates[ONSET_S:end_s, 44] += 40
+    counts = site.draw_counts()
+    monitor = site.create_monitor(counts)
+    monitor.add_counts(START_S, counts[START_S:])
+    decisions = monitor.advance(end_s - 1)
+    assert (monitor.get_health().quarantined_slots, list_incidents(decisions)) == ((44,), [])
+    assert_located_and_never_clear(decisions, site.points[44], ONSET_S + 30)
+    assert monitor.advance(site.end_s - 1)[-1].verdict is Verdict.CLEAR
 
 
 @pytest.mark.parametrize("seed", range(2))

@@ -6,38 +6,23 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from gammamesh.model.decision import Acceptance, Verdict
+from tests.engine.builders.walls import (
+    ONSET_S,
+    SLOT,
+    add_walled_source,
+    assert_located_and_never_clear,
+)
 from tests.engine.misreporting import find_nearest
 from tests.engine.synthetic import (
     CONFIG,
     START_S,
     SyntheticSite,
     find_first_alarm,
-    get_standing_decision,
     list_incidents,
 )
 
-SLOT, ONSET_S = 44, START_S + 100
 WEEKLY_SHARED_FAULTS = 20_000 * CONFIG.detector_fault_fraction_per_year / 52.18 / 10
 """In the city. The engine assumes that one fault in ten is shared with an adjacent mast."""
-
-
-def add_walled_source(site, strength_cps, visible_count, transmission=0.02, span_s=(ONSET_S, None)):
-    """Add a source 8 m from SLOT that only its `visible_count` nearest detectors see in full."""
-    point = site.points[SLOT] + (6.4, 4.8)
-    transmissions = np.full(len(site.points), transmission)
-    transmissions[find_nearest(site, point, visible_count)] = 1
-    squares_m2 = ((site.points - point) ** 2).sum(axis=1) + 6.25
-    site.rates[slice(*span_s)] += strength_cps * 625 / squares_m2 * transmissions
-    return point
-
-
-def assert_located_and_never_clear(decisions, point, first_s=ONSET_S + 180):
-    later = [item for item in decisions if item.time_s > first_s]
-    for decision in get_standing_decision(decisions, first_s), *later:
-        assert decision.verdict is not Verdict.CLEAR
-    circles = decisions[-1].unverified
-    assert any(math.dist((item.x_m, item.y_m), point) <= item.radius_m for item in circles)
 
 
 @pytest.mark.parametrize("seed", range(2))
@@ -81,27 +66,6 @@ def test_a_source_that_one_detector_sees_is_located_and_never_clear(was_bursting
     decisions = site.replay()[1]
     assert list_incidents(decisions) == []
     assert_located_and_never_clear(decisions, point, onset_s + 180)
-
-
-def test_clear_returns_once_a_doubled_detector_has_recovered():
-    site = SyntheticSite(1100)
-    add_walled_source(site, 20, 1, transmission=0.0, span_s=(ONSET_S, ONSET_S + 600))
-    decisions = site.replay()[1]
-    assert get_standing_decision(decisions, ONSET_S + 600).verdict is Verdict.UNDECIDED
-    assert decisions[-1].verdict is Verdict.CLEAR
-
-
-def test_clear_returns_once_a_doubled_detector_is_accepted():
-    site = SyntheticSite(1000)
-    site.rates[ONSET_S:, SLOT] += 100
-    counts = site.draw_counts()
-    monitor = site.create_monitor(counts)
-    monitor.add_counts(START_S, counts[START_S:])
-    (item,) = monitor.advance(ONSET_S + 600)[-1].unverified
-    monitor.accept_background(
-        Acceptance(key=1, x_m=item.x_m, y_m=item.y_m, radius_m=item.radius_m, time_s=monitor.time_s)
-    )
-    assert monitor.advance(site.end_s - 1)[-1].verdict is Verdict.CLEAR
 
 
 def measure_alarm_share(draw_steps_cps, site_count=24):

@@ -6,13 +6,14 @@ import pytest
 from msgspec.structs import replace
 
 from gammamesh.engine import RegionMonitor
-from gammamesh.model.decision import Cause, Reason, Verdict
+from gammamesh.model.decision import Acceptance, Cause, Reason, Verdict
 from tests.engine.builders.suspicions import (
     ONSET_S,
     POINT,
     build_site_with_lone_detector,
     list_reasons,
 )
+from tests.engine.builders.walls import assert_located_and_never_clear
 from tests.engine.synthetic import CONFIG, START_S, SyntheticSite, list_incidents
 
 
@@ -76,6 +77,25 @@ def test_the_neighbors_of_a_quarantined_detector_end_its_suspicion():
     assert math.dist(suspect.suspect_m, site.points[44]) < 30
     assert (monitor.get_health().quarantined_slots, list_incidents(decisions)) == ((44,), [])
     assert decisions[-1].verdict is Verdict.CLEAR
+
+
+def test_the_suspicion_of_a_doubled_detector_lasts_until_it_is_accepted():
+    """A source of 10 cps in a garage has the same counts."""
+    site = SyntheticSite(1100)
+    site.rates[ONSET_S:, 44] += 100
+    counts = site.draw_counts()
+    monitor = site.create_monitor(counts)
+    monitor.add_counts(START_S, counts[START_S:])
+    decisions = monitor.advance(START_S + 899)
+    suspect = find_first_suspicion(decisions)
+    assert math.dist(suspect.suspect_m, site.points[44]) < 30
+    assert (monitor.get_health().quarantined_slots, list_incidents(decisions)) == ((44,), [])
+    assert_located_and_never_clear(decisions, site.points[44], suspect.time_s)
+    (item,) = decisions[-1].unverified
+    monitor.accept_background(
+        Acceptance(key=1, x_m=item.x_m, y_m=item.y_m, radius_m=item.radius_m, time_s=monitor.time_s)
+    )
+    assert monitor.advance(site.end_s - 1)[-1].verdict is Verdict.CLEAR
 
 
 @pytest.mark.parametrize("seed", range(3))
