@@ -5,6 +5,7 @@ import math
 import pytest
 
 from gammamesh.model.decision import EndReason
+from tests.engine.builders import backfill
 from tests.engine.builders.acceptances import accept_source
 from tests.engine.builders.backfill import replay_with_outage
 from tests.engine.synthetic import START_S, SyntheticSite, build_layout, list_incidents
@@ -65,6 +66,18 @@ def test_a_live_source_does_not_continue_a_past_visit_that_is_still_listed(seed)
     past_ids = list_incidents([item for item in decisions if item.time_s < arrival_s])
     live_ids = {s.incident for item in decisions for s in item.sources if s.last_s > arrival_s}
     assert past_ids and len(live_ids) == 1 and live_ids.isdisjoint(past_ids)
+
+
+def test_late_readings_of_a_past_visit_do_not_backdate_a_live_source(monkeypatch):
+    """The live source has its own id when a further part of the visit arrives."""
+    monkeypatch.setattr(backfill, "RUN_S", 60)
+    site = SyntheticSite(560, 1)
+    for index, (x_m, y_m) in enumerate([(80, 80), (310, 110), (170, 310)]):
+        site.add_source((x_m, y_m), 20, START_S + 55 + 6 * index, START_S + 205 + 6 * index)
+        site.add_source((x_m + 4, y_m + 3), 20, START_S + 510 + 6 * index)
+    decisions = replay_with_outage(site, START_S + 50, START_S + 310, runs_per_s=1)
+    assert len(list_incidents(decisions)) == 6
+    assert not any(source.merged_into for item in decisions for source in item.sources)
 
 
 @pytest.mark.parametrize("seed", range(3))

@@ -502,10 +502,31 @@ class Tracker:
         slack_s = (SIMULTANEOUS_S + 1) * (distance_m > PEAK_REACH * self._geometry.spacing_m)
         if onset[0] >= change.start[1] + slack_s or change.start[0] < self._state.edges_s[0]:
             return False
+        if self._was_absent_before(track, change, onset[0], fit):
+            if onset[1] < change.start[0] - LATE_S:
+                return self._mask_earlier_visit(candidate, (onset[0], change.start[0] - LATE_S))
+            onset = change.start[0], onset[1]
         last_s = max(change.start[1], min(onset[1], fit.end_s - 1))
         change.start = min(onset[0], change.start[0]), last_s
         change.variance = change.variance + candidate.template**2
         self._history.reopen(change.start)
+        return True
+
+    def _was_absent_before(self, track: Track, change: Change, onset_s: int, fit: Fit) -> bool:
+        """Return whether the counts exclude `track` just before `change`, long after `onset_s`."""
+        end_s = change.start[0]
+        if onset_s >= end_s - SETTLING_S:
+            return False
+        window = self._meter.measure_mean(track, fit, end_s - SETTLING_S, end_s, onset_s)
+        return compute_absence_nats(window, track.signal) >= PARAMETERS.support_nats
+
+    def _mask_earlier_visit(self, candidate: Candidate, span: Span) -> bool:
+        """Leave `candidate` to a rerun, which dates its end. Return whether that mask is new."""
+        if any(change.start == span for change in self._state.changes.values()):
+            return False
+        excess = MAX_MISFIT_RATIO * candidate.template
+        self._state.add_change(build_transient(candidate.point, excess, span))
+        self._history.reopen(span)
         return True
 
     def absorb_growth(self, candidate: Candidate, fit: Fit) -> bool:
