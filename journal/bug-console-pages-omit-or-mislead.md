@@ -9,7 +9,9 @@
 | A revoked console kept its notes readable, and asked ten times a second (UI8). | A refusal was handled as a lost connection. | It hides the data, and asks every 2 s. It cannot stop, because a desk with an empty disk refuses a valid login for a while. |
 | A closed item of a stuck detector was followed by another (UI10). | The fault stays listed for 10 minutes after its quarantine, and only faults of the level were excused. | The same fault opens an item only if it is listed for longer. Excusing it for good would hide one that goes on without a quarantine. `test_the_listing_after_a_quarantine_opens_an_item_only_if_it_lasts`. |
 | An item that closed by itself took no finding (UI11). | Only open items had a form. | History has one for each item without an operator's finding. |
-| A reopened Health page showed old figures (UI13). | The cache returned its last value during a load. | It drops an outdated value that no view has used for 5 s. Health can still name healthy nodes for some seconds after a failover. |
+| A reopened Health page showed old figures (UI13). | The cache returned its last value during a load. | It drops an outdated value that no view has used for 5 s. |
+| Health named healthy nodes after a failover or a desk's start (UI13). | A node without a report counted as impaired, but a desk polls only the leader, and has asked nobody when it starts. | Silence counts only without a leader, and after a start only once the region is overdue. A dead node is named with the new leader's first report. |
+| In a low window, Show put the marker below the screen (UI14). | The map is as high as the window, and centered the point in all of it. | It centers the point in the visible part. A label that does not fit its region is shortened, not squeezed. Locate still marks no detector. |
 | A region without any detector said that half were silent (UI15). | The reason means half or more. | The text says that. Health has the count. |
 | A report with six records took two pages (UI25). | The isotope plot had the page's width. | It is 75 mm wide. |
 

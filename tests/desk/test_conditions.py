@@ -199,6 +199,22 @@ def test_health_names_the_nodes_that_are_down_or_do_not_answer(desk):
     assert desk.get_json("/api/overview")["health"]["impaired_nodes"] == expected
 
 
+def test_a_starting_desk_names_no_node_until_its_region_is_overdue(desk, monkeypatch):
+    def get_health():
+        return desk.get_json("/api/overview")["health"]
+
+    monkeypatch.setattr("gammamesh.desk.api.overview.HEALTH_LIFETIME_S", 0)
+    with monkeypatch.context() as patch:
+        for name in "START_TIMEOUT_S", "UNCONFIRMED_TIMEOUT_S":
+            patch.setattr(f"gammamesh.desk.mirror.outages.{name}", 1e6)
+        desk.link.status_changes[1] = {"confirmed_age_s": None, "answering_ranks": (1,)}
+        desk.link.lost_regions.add(1)
+        wait_until(lambda: get_health()["unreported_regions"] == [1])
+        assert get_health()["impaired_nodes"] == []
+    desk.link.status_changes[1] = {"answering_ranks": (1,)}
+    wait_until(lambda: get_health()["impaired_nodes"] == ["node-3", "node-5"])
+
+
 def test_escalation_shows_and_sounds_without_a_webhook(create_desk):
     desk = create_desk(config=Config(desk=DeskConfig(escalation_s=0.1))).start()
     desk.publish(build_decision(0, 1, build_source("0-1")))

@@ -1,5 +1,7 @@
 """What Handover, History and Health show, and what a refused console hides."""
 
+import time
+
 import pytest
 from playwright.sync_api import expect
 
@@ -7,7 +9,7 @@ from tests.desk.chromium import open_console
 from tests.desk.console.screen import Screen, build_alarm_source
 from tests.desk.console.test_report import count_pages
 from tests.desk.console.test_sessions import get_token, sign_out
-from tests.desk.scripted_desk import CREDENTIALS, build_decision
+from tests.desk.scripted_desk import CREDENTIALS, build_decision, wait_until
 from tests.desk.spectrometers import CAESIUM, SpectrometerSite
 from tests.desk.test_logins import create_login
 
@@ -37,10 +39,10 @@ def test_a_revoked_console_hides_its_data_and_polls_slowly(page, start_clear_des
     expect(page.locator("#sign-in")).to_be_visible()
     expect(page.locator("#map")).to_be_hidden()
     assert not any(text in page.inner_text("body") for text in ("A red van", "0-2"))
-    urls = []
+    urls, started_at = [], time.monotonic()
     page.on("request", lambda request: urls.append(request.url))
     page.wait_for_timeout(1500)
-    assert sum("/api/site" in url for url in urls) <= 2
+    assert sum("/api/site" in url for url in urls) <= 1 + time.monotonic() - started_at
 
 
 def test_history_finds_what_the_console_shows_and_names_a_reversed_period(screen):
@@ -103,3 +105,55 @@ def test_a_shared_tokens_sign_out_ends_its_tab_at_another_host(screen):
     headers = {"Authorization": f"Bearer {other.evaluate('sessionStorage.session')}"}
     sign_out(screen.page)
     assert screen.desk.http.get("/api/session", headers=headers).status_code == 401
+
+
+def test_a_failover_names_no_node_that_nobody_has_asked(screen):
+    changes = {"leader_rank": 2, "is_health_stale": True, "answering_ranks": (2,)}
+    screen.desk.link.status_changes[3] = changes
+    screen.open_view("health")
+    expect(screen.page.locator("#page tbody tr").last).to_contain_text("2 not yet reported")
+    health = wait_until(
+        lambda: (
+            (item := screen.desk.get_json("/api/overview")["health"])["unreported_regions"] and item
+        )
+    )
+    assert health["impaired_nodes"] == []
+
+
+@pytest.mark.parametrize(("width", "height"), [(1000, 400), (911, 540)])
+def test_show_leaves_the_marker_and_the_headline_in_a_low_window(screen, width, height):
+    screen.publish(build_alarm_source())
+    screen.publish(build_alarm_source("1-2", y_m=600.0), region=1)
+    screen.desk.link.lost_regions.add(3)
+    screen.page.set_viewport_size({"width": width, "height": height})
+    expect(screen.banner.locator(".strip")).to_have_count(2)
+    screen.banner.get_by_role("link", name="Show").first.click()
+    expect(screen.panel.get_by_role("link", name="Overview")).to_be_attached()
+    expect(screen.page.locator(".marker", has_text="0-2")).to_be_in_viewport()
+    expect(screen.headline).to_be_in_viewport()
+
+
+def test_no_region_label_is_squeezed(screen):
+    screen.page.evaluate("""() => {
+      window.labels = [];
+      const { fillText } = CanvasRenderingContext2D.prototype;
+      CanvasRenderingContext2D.prototype.fillText = function (text, x, y, maxWidth) {
+        labels.push([text, this.measureText(text).width > maxWidth + 0.01]);
+        fillText.call(this, text, x, y);
+      };
+    }""")
+    screen.desk.link.lost_regions.add(3)
+    screen.page.wait_for_function("() => labels.some(([text]) => text.includes('unwatched'))")
+    screen.page.set_viewport_size({"width": 1366, "height": 768})
+    for _ in range(3):
+        screen.page.get_by_role("button", name="Zoom out").click()
+        screen.page.evaluate("() => new Promise(requestAnimationFrame)")
+    assert screen.page.evaluate("labels.filter(([, isSqueezed]) => isSqueezed)") == []
+
+
+@pytest.mark.xfail(strict=True, reason="Each .txt file is read as a spectrum.")
+def test_a_text_file_gets_no_warning_about_spectra(screen):
+    screen.publish(build_alarm_source())
+    parameters = {"name": "statement.txt", "operator": "A"}
+    response = screen.desk.http.post(f"{INCIDENT}/attachments", params=parameters, content=b"A van")
+    assert "warning" not in response.raise_for_status().json()

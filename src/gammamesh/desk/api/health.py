@@ -79,11 +79,15 @@ def build_region_health(plan: DeskPlan, region: int, status: RegionStatus) -> Re
 
 
 def list_impaired_nodes(health: RegionHealthRecord) -> list[str]:
-    """Without a leader's report, a node in the state `unknown` is one that does not answer."""
+    """Without a leader, a node in the state `unknown` is one that does not answer.
+
+    With a leader, the desk polls no other node, so their silence says nothing.
+    """
+    has_leader = any(node.state == ReplicaState.LEADER for node in health.nodes)
     return [
         node.name
         for node in health.nodes
-        if node.state in IMPAIRED_STATES or (node.state == "unknown" and not health.is_current)
+        if node.state in IMPAIRED_STATES or (node.state == "unknown" and not has_leader)
     ]
 
 

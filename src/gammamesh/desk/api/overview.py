@@ -155,7 +155,9 @@ class OverviewCache:
                 summary.silent_detectors += record.silent_detectors
             else:
                 summary.unreported_regions.append(region)
-            impaired_nodes.update(list_impaired_nodes(record))
+            # A desk that has just started has yet to ask each node.
+            if status.confirmed_age_s is not None or snapshot.statuses[region].is_unwatched:
+                impaired_nodes.update(list_impaired_nodes(record))
         summary.impaired_nodes = sorted(impaired_nodes)
         self._health, self._health_expiry = summary, time.monotonic() + HEALTH_LIFETIME_S
         return summary

@@ -117,12 +117,13 @@ function adoptRoute() {
   state.route = isView && (id || !VIEWS_WITH_ID.includes(view)) ? { view, id } : { view: "map" };
   clearDraftDefaults();
   for (const element of document.querySelectorAll("main, #panel, #page")) element.scrollTop = 0;
-  notifyChange();
   // On a phone the panel is below the map, and on a low screen both can be below the banner.
   const { top } = document.querySelector("main").getBoundingClientRect();
-  if (["region", "dispatch"].includes(state.route.view))
-    getElement("panel").scrollIntoView({ block: "nearest" });
-  else if (state.route.view !== "map" && top > innerHeight * 0.75) scrollBy(0, top - innerHeight / 2);
+  const isPanelView = ["region", "dispatch"].includes(state.route.view);
+  if (!isPanelView && state.route.view !== "map" && top > innerHeight * 0.75)
+    scrollBy(0, top - innerHeight / 2);
+  notifyChange();
+  if (isPanelView) getElement("panel").scrollIntoView({ block: "nearest" });
 }
 
 /** `controls` ignore clicks while the action runs, and for a reaction time after it. */

@@ -100,15 +100,18 @@ export class RegionLayer {
       const rainFraction = state.isConnected ? state.overview.health.rain_fractions[index] : 0;
       const rain =
         rainFraction >= MIN_RAIN_FRACTION ? ` · rain +${Math.round(rainFraction * 100)}%` : "";
-      const text = `Region ${index}${name === "unwatched" ? " · unwatched" : rain}`;
-      const textWidth = Math.min(context.measureText(text).width, left + width - x - 34);
+      const maxTextWidth = left + width - x - 34;
+      // The symbol and the fill also show the status, so a narrow region keeps only its name.
+      const texts = [`Region ${index}${name === "unwatched" ? " · unwatched" : rain}`, `Region ${index}`];
+      const text = texts.find((item) => context.measureText(item).width <= maxTextWidth) ?? `${index}`;
+      const textWidth = context.measureText(text).width;
       context.fillStyle = "#0a0e14e8";
       const box = [x - 2, y - 2, textWidth + 30, 20];
       layout.reserveBox(box);
       context.fillRect(...box);
       drawSymbol(context, this.styles[name], x + 2, y, 16);
       context.fillStyle = this.styles[name].color;
-      context.fillText(text, x + 23, y + 9, textWidth);
+      context.fillText(text, x + 23, y + 9);
     }
     context.textBaseline = "alphabetic";
   }

@@ -115,6 +115,10 @@ export class MapView {
     const marginM = (FOCUS_SPACING_COUNT * this.spacingM) / 2;
     this.#camera.fitBounds([xM - marginM, yM - marginM, xM + marginM, yM + marginM], 0);
     this.zoomBy(1);
+    // In a low window the map ends below the screen, so the point goes to its visible middle.
+    const { top, bottom, height } = this.canvas.getBoundingClientRect();
+    if (top < innerHeight && bottom > innerHeight)
+      this.#camera.panBy(0, (((innerHeight - bottom) / 2) * this.#camera.height) / height);
   }
 
   zoomBy(factor) {

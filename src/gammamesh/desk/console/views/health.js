@@ -178,6 +178,22 @@ function renderTotals({ regions, pending_webhook_count }, reported) {
   );
 }
 
+/** A desk polls only the leader, so it knows nothing of the others until a new one has reported. */
+function renderNodes(nodes) {
+  const hasLeader = nodes.some((node) => node.state === "leader");
+  const unreported = nodes.filter((node) => hasLeader && node.state === "unknown");
+  const impaired = nodes.filter((node) => !isHealthy(node) && !unreported.includes(node));
+  if (impaired.length + unreported.length === 0)
+    return span(
+      { class: "muted" },
+      `all ${nodes.length} up${nodes[0].state === "no_quorum" ? ", without a majority" : ""}`,
+    );
+  return [
+    impaired.map((node) => div(`${node.name}: `, renderNodeState(node))),
+    unreported.length > 0 && div({ class: "muted" }, `${unreported.length} not yet reported`),
+  ];
+}
+
 /** Rows are in region order. Only a site with too many for one page omits its healthy regions. */
 function renderRegions(regions) {
   const statuses = listRegionStatuses();
@@ -192,7 +208,6 @@ function renderRegions(regions) {
   const renderRow = (health) => {
     const region = state.regions[health.region];
     const { verdict, evidence_age_s } = region;
-    const impaired = health.nodes.filter((node) => !isHealthy(node));
     const showIfCurrent = (cell) => (health.is_current ? cell : span({ class: "muted" }, "unknown"));
     return [
       renderRegionLink(health.region),
@@ -209,9 +224,7 @@ function renderRegions(regions) {
           formatPercent(health.calibration_fraction),
         ),
       ),
-      impaired.length === 0
-        ? span({ class: "muted" }, `all ${health.nodes.length} up${health.nodes[0].state === "no_quorum" ? ", without a majority" : ""}`)
-        : impaired.map((node) => div(`${node.name}: `, renderNodeState(node))),
+      renderNodes(health.nodes),
       ...[health.silent_detectors, health.quarantined_detectors, health.bad_clock_detectors].map(
         (ids) => showIfCurrent(renderIdList(ids, MAX_ID_COUNT)),
       ),
