@@ -90,10 +90,17 @@ def test_a_report_with_an_isotope_plot_and_six_records_prints_on_one_page(page, 
     site = SpectrometerSite(create_desk)
     site.publish_alarm(site.plant_source(CAESIUM, 60))
     site.wait_for_class(lambda found: found["class"] == "industrial")
-    for index in range(6):
-        site.desk.post_action("/api/incidents/0-1/notes", text=f"Team {index} walks the fence")
+    path = "/api/incidents/0-1"
+    site.desk.post_action(f"{path}/acknowledge")
+    site.desk.post_action(f"{path}/dispatches", patrol="Car 7", text="Use gate 2")
+    for index in range(3):
+        site.desk.post_action(f"{path}/notes", text=f"Team {index} walks the fence")
+    site.desk.post_action(f"{path}/disposition", disposition="threat", cause="illicit")
+    for sequence in range(2, 7):
+        source = build_alarm_source("0-1", x_m=100.0 + 20 * sequence, last_s=3731 + sequence)
+        site.desk.publish(build_decision(0, sequence, source))
     Screen(page, site.desk).open_view("report/0-1")
-    expect(page.locator(".report svg.chart")).to_have_count(4)
+    expect(page.locator(".report svg.chart")).to_have_count(5)
     assert [count_pages(page, paper) for paper in ("A4", "Letter")] == [1, 1]
 
 
