@@ -15,7 +15,7 @@ stays if it checks something more. Deleting the newer forms would have lost the 
 | WT2 | `chaos`: catch-up and repair | 2342a656 | Timed from the fault's own end | One recorded catch-up is a miss again. |
 | WT3 | `chaos`: re-route without a quorum | 2342a656 | Timed from the fault | |
 | WT4 | The history checker beside traffic | babae610 | No rule exempts traffic; see below. | |
-| WT5 | Simulation: a status agrees with the log | 403338d6 | A lost log excuses nothing. | See the sample below. |
+| WT5 | Simulation: a status agrees with the log | 403338d6 | A lost log excuses nothing. | No violation in the even seeds 0 to 452, of which 7 lose a log |
 | WT6 | Simulation: the sites of even seeds | 67e386b7 | Every seed has its spread nodes and links again. An even seed also runs with central nodes. | All recorded seeds pass in both forms. |
 | WT7 | A snapshot at 10% loss | 2342a656 | 120 s, beside the test of eight seeds | Expected failure: 127 s |
 | WT8 | Backfill on a full transmitter | e93e3a1d | 1,500 B in 60 s, beside 290 B | Expected failure |

@@ -77,6 +77,15 @@ def test_a_region_is_watched_if_either_desk_watches_it(tmp_path):
     assert durations_s.sum(1).tolist() == [100, 100, 0]
 
 
+@pytest.mark.xfail(raises=AssertionError, reason="each hour is taken from only one desk")
+def test_an_hour_in_which_the_desks_restart_in_turn_is_recorded_whole(tmp_path):
+    segments = []
+    for index, times in enumerate([range(0, 61, 5), range(40, 101, 5)]):
+        samples = [(HOUR_AT + time_s, ("clear", "clear")) for time_s in times]
+        segments += record_samples(tmp_path / str(index), samples, index)
+    assert sum_durations(segments, 2, 0, 2e9).sum(1).tolist() == [100, 100]
+
+
 def test_a_clock_that_steps_back_counts_no_second_twice(tmp_path):
     times = [*range(HOUR_AT, HOUR_AT + 61, 5), *range(HOUR_AT + 30, HOUR_AT + 91, 5)]
     segments = record_samples(tmp_path, [(at, ("clear", "clear")) for at in times])
