@@ -26,6 +26,8 @@ keeps only two hours, and starts one when a parked source drives off. The 0.2% r
 - Retrying the silent spectrometers only once none was left: after an outage of 700 s behind the replicas, the desk had reached the second-best four, and the class was unknown.
   The first answer now gives each silent one another attempt.
 - I first meant to exempt a release's old visits by their sequences. A desk that is upgraded with an empty database holds none, and would have reopened them all. The record's time decides.
+- An independent test of the fix found a rise that kept its class: the deadline knew a change only from a `measuring` record, which no desk stores once the spectra have expired. It now reads the histories too.
+- The same test had a harmless visit of 15 s sound while the first desk lacked only its radio, since the takeover's 45 s outlast the visit's 30 s. Both desks now measure such a visit. It also saw that each edit restarted the timeout.
 
 ## Cost
 

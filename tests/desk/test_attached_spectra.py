@@ -49,6 +49,14 @@ def test_timeout_or_crash_of_the_parser_is_a_warning(desk, monkeypatch, target, 
     assert expected in fetch_package(desk).read("report.html").decode()
 
 
+def test_file_is_parsed_again_after_a_timeout(desk, monkeypatch):
+    content = json.dumps(NPES_RESULT).encode()
+    with monkeypatch.context() as patch:
+        patch.setattr(attached_spectra, "PARSE_TIMEOUT_S", 0)
+        assert attach_file(desk, "van.json", content)["warning"]
+    assert attach_file(desk, "van.json", content).get("warning") is None
+
+
 def test_request_does_not_wait_for_a_slow_file_beyond_its_timeout(monkeypatch):
     is_released, names = threading.Event(), []
 

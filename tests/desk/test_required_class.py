@@ -6,7 +6,7 @@ from msgspec.structs import replace
 from gammamesh.desk.identification.evaluation import build_unknown
 from gammamesh.desk.types.identification import IncidentIdentification
 from gammamesh.spectra.result import SourceClass
-from tests.desk.spectrometers import CAESIUM, PATIENT
+from tests.desk.spectrometers import CAESIUM, FERTILIZER, PATIENT
 from tests.desk.test_known_sources import CLINIC
 from tests.desk.virtual_desk import VirtualDesk
 from tests.desk.virtual_spectrometers import VirtualSpectrometerSite
@@ -95,6 +95,28 @@ def test_a_changed_source_must_show_the_class_again(desk):
     assert [get_attention(desk, 299), get_attention(desk, 1)] == ["explained", "alarm"]
 
 
+@pytest.mark.parametrize("change", ["rise", "return"])
+def test_a_change_that_no_desk_has_measured_voids_the_class(virtual_desk, change):
+    desk = virtual_desk
+    desk.append_record("known_source", limits=replace(LIMITS, source_count=3))
+    desk.report()
+    store_class(desk, "medical")
+    desk.clock.time_s += 100
+    if change == "return":
+        desk.drop_all()
+    desk.report(after_s=20, strength_cps=20.0 if change == "rise" else 4.0)
+    desk.drop_all(after_s=100)
+    assert get_attention(desk, 1300) == "alarm"
+
+
+def test_an_edit_does_not_extend_the_timeout(desk):
+    (known,) = desk.log.by_kind["known_source"]
+    desk.clock.time_s += 200
+    fields = {"supersedes": (known.id,), "covers": (), "sequences": dict(desk.sequences)}
+    desk.append_record("known_source", known.id, limits=replace(LIMITS, name="Ward"), **fields)
+    assert [get_attention(desk, 99), get_attention(desk, 1)] == ["explained", "alarm"]
+
+
 def test_a_returning_source_must_show_the_class_again(desk):
     store_class(desk, "medical")
     desk.drop_all()
@@ -168,6 +190,32 @@ def test_a_visit_that_ends_before_the_first_query_is_measured(
     query_count = site.query_count
     site.run_turns(1200)
     assert (site.query_count, site.desk["a"].state) == (query_count, incident.state)
+
+
+@pytest.mark.parametrize(("kind", "expected"), [(PATIENT, "medical"), (FERTILIZER, "norm")])
+def test_a_harmless_source_shows_its_class_within_the_timeout(create_site, kind, expected):
+    site = create_site(kind, limits=replace(LIMITS, required_class=expected))
+    site.run_turns(320)
+    incident = site.desk["a"]
+    assert (incident.attention, incident.identification.source_class) == ("explained", expected)
+
+
+def test_a_patient_that_gets_stronger_shows_its_class_again(create_site):
+    site = create_site(PATIENT, limits=replace(LIMITS, source_count=3))
+    site.run_turns(100)
+    site.plant_source(PATIENT, 200)
+    site.publish_alarm()
+    site.run_turns(320)
+    assert site.desk["a"].attention == "explained"
+
+
+def test_the_second_desk_measures_a_short_visit_in_time_although_its_peer_answers(create_site):
+    site = create_site(PATIENT, desk_index=1)
+    site.run_turns(15)
+    site.publish_alarm()
+    site.desk.drop_all(after_s=0)
+    site.run_turns(60)
+    assert site.desk["a"].attention == "closed"
 
 
 @pytest.mark.parametrize("is_peer_down", [False, True])

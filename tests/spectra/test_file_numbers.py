@@ -87,6 +87,7 @@ def test_unambiguous_numbers_give_the_same_spectrum(name):
     ("text", "expected_message"),
     [
         (format_table(title="Live time: 3,600 s\n"), "is ambiguous"),
+        (format_table(title="Live time: 300 305\n"), "without the real time"),
         ("Live time: 3,600 s\nchannel;counts\n" + format_rows(0, "{};{}"), "'3,600' is ambiguous"),
         ("Live time: 3.600 s\nchannel,counts\n" + format_rows(0), "'3.600' is ambiguous"),
         (format_table().replace("14.0,37", "14.0,1.037"), "count 1.037 is ambiguous"),
@@ -101,7 +102,7 @@ def test_unambiguous_numbers_give_the_same_spectrum(name):
         ("energy,counts\n" + format_rows(128), "not at channel 0"),
         (json.dumps(NPES_RESULT).replace("300", "1e300"), "live time is 1e.300 s; expected"),
     ],
-    ids=range(14),
+    ids=range(15),
 )
 def test_doubtful_number_is_refused_with_its_cause(text, expected_message):
     with pytest.raises(InputError, match=expected_message):

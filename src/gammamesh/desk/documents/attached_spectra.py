@@ -6,6 +6,7 @@ classified in a child process, whose failure or timeout is only that file's `err
 
 import asyncio
 import contextlib
+import errno
 import os
 import resource
 import subprocess
@@ -30,7 +31,8 @@ SPECTRUM_SUFFIXES = (
 )
 PLOT_BIN_COUNT = 300
 MAX_CACHED_COUNT = 200
-PARSE_TIMEOUT_S = 40
+PARSE_TIMEOUT_S, MAX_CPU_TIME_S = 40, 30
+"""Only the second is the file's fault, and so is cached. A busy machine can cause the first."""
 WAIT_TIMEOUT_S = 60.0
 """For all the files of one request, including the time behind other requests' files."""
 
@@ -76,7 +78,7 @@ class SpectrumCache:
                 return await asyncio.shield(await self._start_parsing(attachment, content))
         except TimeoutError:
             return AttachedSpectra(error=f"{attachment.name}: not parsed yet; try again later")
-        except OSError as error:  # The parser needs a process and a temporary file.
+        except OSError as error:  # The parser needs a process, a temporary file and time.
             self._results.pop(attachment, None)
             return AttachedSpectra(error=f"{attachment.name}: {error.strerror}")
 
@@ -106,7 +108,7 @@ def _run_parser(content: bytes, name: str) -> AttachedSpectra:
                 check=True,
             )
         except subprocess.TimeoutExpired:
-            return AttachedSpectra(error=f"{name}: not parsed within {PARSE_TIMEOUT_S} s")
+            raise OSError(errno.ETIME, f"not parsed within {PARSE_TIMEOUT_S} s") from None
         except subprocess.CalledProcessError as error:
             cause = error.stderr.decode(errors="replace")[-500:]
             log_event("spectrum_failed", name=name, error=cause)
@@ -144,6 +146,6 @@ def _parse_spectra(content: bytes, name: str) -> AttachedSpectra:
 
 if __name__ == "__main__":
     # The instrument reader inherits this limit, which ends it even if this process is killed.
-    resource.setrlimit(resource.RLIMIT_CPU, (PARSE_TIMEOUT_S, PARSE_TIMEOUT_S))
+    resource.setrlimit(resource.RLIMIT_CPU, (MAX_CPU_TIME_S, MAX_CPU_TIME_S))
     request = msgspec.msgpack.decode(sys.stdin.buffer.read(), type=tuple[bytes, str])
     sys.stdout.buffer.write(msgspec.msgpack.encode(_parse_spectra(*request)))

@@ -19,12 +19,11 @@ from gammamesh.desk.identification.measurement import Measurement
 from gammamesh.desk.identification.windows import SpectrometerMap
 from gammamesh.desk.incidents.operator_log import OperatorLog
 from gammamesh.desk.incidents.projection import Entry, IncidentProjection
-from gammamesh.desk.incidents.required_class import list_spans
+from gammamesh.desk.incidents.required_class import MIN_CHANGE_DELAY_S, list_change_times_s
 from gammamesh.desk.link.station import DeskLink
 from gammamesh.desk.types.history_index import select_best_history
 from gammamesh.desk.types.identification import IncidentIdentification
 from gammamesh.desk.types.records import SYSTEM_OPERATOR, Record, select_identification
-from gammamesh.desk.types.revisions import REGION_HANDOVER_S
 from gammamesh.desk.types.schema import Incident
 from gammamesh.model.errors import ProtocolError
 from gammamesh.model.plan import DeskPlan
@@ -42,7 +41,7 @@ MIN_DURATION_S, MAX_DURATION_S, RECORDING_DELAY_S = 8, 900, 2
 MAX_ONSET_AGE_S = SECOND_COUNT - 100
 LOOK_GROWTH, RECORD_GROWTH = 1.3, 3.0
 """Of the live time: between classifications, and between records of an unchanged result."""
-MIN_CHANGE_DELAY_S, MOVER_RISE_RATIO = 20, 1.5
+MOVER_RISE_RATIO = 1.5
 TAKEOVER_DELAY_S = 45.0
 RENEWAL_DELAY_S = 240
 """A source that outlasts its measurement is measured again once this many seconds are new."""
@@ -145,7 +144,9 @@ class Identifier:
         stored = (record.identification for record in records if record.identification)
         last = max(stored, key=lambda i: (i.onset_s, i.is_final, i.last_s), default=None)
         current = self._progress[key].measurement if key in self._progress else last
-        is_primary = self._desk_index == 0 or self._is_peer_down()
+        # An ended visit has less time to show its class than a takeover would need.
+        is_urgent = entry.evidence.match.is_class_pending and incident.state != "active"
+        is_primary = self._desk_index == 0 or is_urgent or self._is_peer_down()
         if current is not None and (onset_s := _find_new_onset_s(entry, current, now_s)):
             progress = self._build_progress(incident, onset_s, strength_cps)
             if last is not None:  # The earlier class must not stand for a changed source.
@@ -305,14 +306,16 @@ def _find_new_onset_s(
     incident = entry.incident
     if _find_present_s(incident, now_s) <= now_s - MAX_ONSET_AGE_S:
         return None
-    changed_s = incident.changed_s
-    if incident.is_moving:
-        if incident.strength_low_cps > MOVER_RISE_RATIO * current.strength_high_cps:
-            return max(incident.last_s - MIN_DURATION_S, current.onset_s + 1)
-        *earlier, span = list_spans(entry.evidence.histories, REGION_HANDOVER_S)
-        changed_s = int(span.evidence_s) - MIN_DURATION_S if earlier else None
-    is_new = changed_s is not None and changed_s > current.onset_s + MIN_CHANGE_DELAY_S
-    return changed_s if is_new else None
+    if incident.is_moving and incident.strength_low_cps > (
+        MOVER_RISE_RATIO * current.strength_high_cps
+    ):
+        return max(incident.last_s - MIN_DURATION_S, current.onset_s + 1)
+    changed_s = max(list_change_times_s(entry.evidence.histories), default=0)
+    if not incident.is_moving:
+        changed_s = max(changed_s, incident.changed_s or 0)
+    if changed_s <= current.onset_s + MIN_CHANGE_DELAY_S:
+        return None
+    return changed_s - MIN_DURATION_S if incident.is_moving else changed_s
 
 
 def _find_departure_s(

@@ -348,6 +348,8 @@ class KnownSourceRegistry:
     ) -> ClassDeadline:
         if (required := registration.limits.required_class) is None:
             return ClassDeadline(math.inf, True)
+        while (earlier := registration.predecessor) and earlier.limits.required_class == required:
+            registration = earlier  # An edit does not extend the time.
         convert_time, upgrade = self._clock.convert_unix_time, self._class_upgrade
         return find_class_deadline(
             SourceClass(required),

@@ -25,6 +25,7 @@ UPPER_PATTERN = re.compile(r"high|upper|max|end|^to|hi(?:kev|mev)?$")
 CHANNEL_PATTERN = re.compile(r"[0-9]{1,9}")
 CENTER_PATTERN = re.compile(r"cent|mid")
 UNIT_PATTERN = re.compile(r"[(\[]?(?:kev|s|counts?|cts|cps|-|#)?[)\]]?", re.IGNORECASE)
+TIME_PAIR_PATTERN = re.compile(r"([0-9]{3}) ([0-9]{3})")
 TIME_UNITS_S = {"ms": 1e-3, "min": 60, "h": 3600}
 TIME_UNIT = r"ms|s|secs?|seconds|min|h"
 LIVE_TIME_PATTERN = re.compile(
@@ -135,6 +136,10 @@ def _parse_live_time(
 
     `299.873`, as instruments write it, is a decimal number.
     """
+    pair = TIME_PAIR_PATTERN.fullmatch(text)
+    if pair and int(pair[1]) <= int(pair[2]):
+        cause = f"live time {text!r} is ambiguous; write one number, without the real time"
+        raise table.build_error(line, cause)
     if not AMBIGUOUS_PATTERN.fullmatch(text):
         return NumberParser(table).parse_number(line, "live time", text)
 
