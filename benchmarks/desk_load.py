@@ -30,7 +30,14 @@ sys.path.insert(0, str(Path(__file__).parents[1]))
 from benchmarks.desk_readers import follow_stream, format_request, measure_screens
 from benchmarks.desk_workload import UPDATES_PER_S, run_regions, write_history
 from benchmarks.workload import summarize_values
-from gammamesh.desk.credentials import CONTACT_FILE_NAME, DeskContact, read_json
+from gammamesh.desk.credentials import (
+    CONTACT_FILE_NAME,
+    DeskContact,
+    derive_signing_secret,
+    load_credentials,
+    read_json,
+)
+from gammamesh.desk.patrol_links import LinkSigner
 from gammamesh.model.config import Config
 from gammamesh.model.plan import ProcessPlan
 from gammamesh.planning.deployment.plan_files import get_plan_path, write_record
@@ -129,7 +136,7 @@ def measure_console(contact: DeskContact) -> dict:
 
 
 def measure_busy_screens(
-    process, contact: DeskContact, deployment_id: str, duration_s: int
+    process, contact: DeskContact, signer: LinkSigner, duration_s: int
 ) -> dict:
     """`painted` is the delay until the next frame of one further console, in Chromium."""
     with ExitStack() as stack:
@@ -141,7 +148,7 @@ def measure_busy_screens(
             page = browser.new_page(viewport={"width": 1920, "height": 1080})
             open_console(page, contact.url, contact.viewer_token)
         cpu_before_s = sum(process.cpu_times()[:2])
-        delays = pool.submit(measure_screens, contact, deployment_id, SCREEN_COUNTS, duration_s)
+        delays = pool.submit(measure_screens, contact, signer, SCREEN_COUNTS, duration_s)
         if page is not None:
             result["painted"] = summarize_values(page.evaluate(PAINT_SCRIPT, 1000 * duration_s))
         result |= delays.result()
@@ -187,7 +194,9 @@ def measure_desk(
         ):
             arguments = (STREAM_COUNT, duration_s, path)
             result[name] = uvloop.run(measure_streams(process, contact, *arguments))
-        result["screens"] = measure_busy_screens(process, contact, plan.deployment_id, duration_s)
+        secret = derive_signing_secret(load_credentials(directory), plan.desk)
+        signer = LinkSigner(secret, plan.deployment_id)
+        result["screens"] = measure_busy_screens(process, contact, signer, duration_s)
         if shutil.which("chromium"):
             result["busy_console"] = measure_console(contact)
         result["final_memory_mb"] = round(process.memory_info().rss / 1e6)

@@ -80,9 +80,9 @@ class Poller:
 class Screens:
     """Consoles and phones, which poll as their pages do."""
 
-    def __init__(self, contact: DeskContact, deployment_id: str) -> None:
+    def __init__(self, contact: DeskContact, signer: LinkSigner) -> None:
         self._contact = contact
-        self._signer = LinkSigner(contact.operator_token, deployment_id)
+        self._signer = signer
         self._active_ids: set[str] = set()
         self.delays_ms: dict[str, list[float]] = {"console": [], "phone": []}
 
@@ -122,13 +122,13 @@ class Screens:
 
 
 def measure_screens(
-    contact: DeskContact, deployment_id: str, counts: tuple[int, int], duration_s: float
+    contact: DeskContact, signer: LinkSigner, counts: tuple[int, int], duration_s: float
 ) -> dict[str, dict]:
     """Summarize the milliseconds from the desk's receipt of a decision until a client has it.
 
     `counts` are those of the consoles and the phones. Each decision counts once for each client.
     """
-    screens = Screens(contact, deployment_id)
+    screens = Screens(contact, signer)
     clients = [screens.run_console] * counts[0] + [screens.run_phone] * counts[1]
 
     async def run_clients() -> None:
