@@ -28,6 +28,7 @@ keeps only two hours, and starts one when a parked source drives off. The 0.2% r
 - I first meant to exempt a release's old visits by their sequences. A desk that is upgraded with an empty database holds none, and would have reopened them all. The record's time decides.
 - An independent test of the fix found a rise that kept its class: the deadline knew a change only from a `measuring` record, which no desk stores once the spectra have expired. It now reads the histories too.
 - The same test had a harmless visit of 15 s sound while the first desk lacked only its radio, since the takeover's 45 s outlast the visit's 30 s. Both desks now measure such a visit. It also saw that each edit restarted the timeout.
+- A visit that showed its class just after its end had `signal_lost` as its last webhook's state, since closing sends none. That webhook now waits for the outcome.
 
 ## Cost
 

@@ -79,6 +79,20 @@ def test_a_visit_closes_for_good_once_its_last_spectra_show_the_class(desk):
     assert [get_attention(desk, 0), get_attention(desk, 10_000)] == ["closed", "closed"]
 
 
+@pytest.mark.parametrize(("is_shown", "expected"), [(True, "closed"), (False, "alarm")])
+def test_the_last_webhook_of_a_visit_has_its_outcome(desk, is_shown, expected):
+    desk.update()
+    desk.drop_all()
+    get_attention(desk, 10)
+    if is_shown:
+        store_class(desk, "medical")
+    get_attention(desk, 20)
+    events = [
+        (item["event"], item["incident"]["attention"]) for item in desk.store.payloads.values()
+    ]
+    assert events == [("opened", "explained"), ("signal_lost", expected)]
+
+
 def test_a_class_expires_unless_it_is_shown_again(desk):
     store_class(desk, "medical")
     assert get_attention(desk, 3000) == "explained"

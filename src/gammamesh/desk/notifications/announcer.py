@@ -155,6 +155,7 @@ class Announcer:
             now=time.time(),
             has_new_estimate=announced_estimate != announcement.summary.estimate,
             is_end_provisional=any(item.is_end_provisional for item in entry.evidence.histories),
+            is_class_pending=entry.evidence.match.is_class_pending,
         )
 
     def _is_closed_history(self, status: DeferralStatus) -> bool:

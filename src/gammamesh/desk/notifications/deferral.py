@@ -31,6 +31,8 @@ class DeferralReason(Enum):
     """Its signal has just ended, and the next region may be about to list it."""
     REFETCH = auto()
     """Its signal has ended, but a decision that the restart lost may list it again."""
+    PENDING_CLASS = auto()
+    """It is a quiet visit that has ended, and its last spectra will close it or make it sound."""
 
 
 class DeferralStatus(NamedTuple):
@@ -55,6 +57,7 @@ class DeferralStatus(NamedTuple):
     now: float
     is_end_provisional: bool = False
     has_new_estimate: bool = True
+    is_class_pending: bool = False
 
     def is_recent(self, unix_time: float) -> bool:
         return self.now - unix_time < HISTORY_AGE_S
@@ -99,6 +102,9 @@ def find_deferral_reason(status: DeferralStatus) -> DeferralReason | None:
             is_only_loss_due
             and incident.updated_at < status.started_at
             and replication.is_refetching
+        ),
+        DeferralReason.PENDING_CLASS: (
+            status.is_class_pending and not status.is_active and incident.attention == "explained"
         ),
     }
     return next((reason for reason, is_met in conditions.items() if is_met), None)
