@@ -46,6 +46,15 @@ def test_traffic_quarantines_no_detector_and_delays_no_alarm(strengths_cps, stop
     assert any(threat_s < item.time_s <= threat_s + 22 and item.sources for item in decisions)
 
 
+def test_a_lagged_peak_counts_although_it_is_dropped_as_corrupt():
+    site = SyntheticSite(500)
+    for time_s in range(START_S + 100, START_S + 400, GAP_S):
+        site.rates[time_s : time_s + 3, FAULTY_SLOT] += 60
+        site.rates[time_s + 5, FAULTY_SLOT + 10] += 120
+    faults = dict(site.replay()[0].get_health().detector_faults)
+    assert faults == {FAULTY_SLOT + 10: DetectorFault.CORRUPT_READINGS}
+
+
 @pytest.mark.parametrize("seed", range(2))
 def test_only_the_bursting_detector_beside_a_busy_road_is_quarantined(seed):
     site = SyntheticSite(800, seed)

@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from gammamesh.model.reading import NO_READING
 from tests.engine.builders.walls import (
     ONSET_S,
     SLOT,
@@ -37,6 +38,14 @@ def test_a_source_that_a_few_detectors_see_alarms(strength_cps, visible_count, t
     assert find_first_alarm(decisions).time_s <= ONSET_S + 60
     (source,) = decisions[-1].sources
     assert math.dist((source.x_m, source.y_m), point) < 25
+
+
+def test_an_outage_of_the_doubled_detector_alone_does_not_prevent_that_alarm():
+    site = SyntheticSite(200, seed=1)
+    add_walled_source(site, 20, 2, transmission=0.0)
+    counts = site.draw_counts()
+    counts[ONSET_S - 30 : ONSET_S - 5, SLOT] = NO_READING
+    assert find_first_alarm(site.replay(counts)[1]).time_s <= ONSET_S + 60
 
 
 def test_a_budget_too_small_for_that_alarm_gives_a_located_undecided():

@@ -17,7 +17,7 @@ from gammamesh.engine.detection.classifier import (
     Classifier,
     Hypothesis,
 )
-from gammamesh.engine.detection.groups import GROUP_NATS, find_restart
+from gammamesh.engine.detection.groups import GROUP_NATS
 from gammamesh.engine.detection.hypotheses import IMPOSSIBLE, sum_logs
 from gammamesh.engine.detection.joint_steps import JOINT_STEP_NATS, STEP_SIGMAS, has_lower_steps
 from gammamesh.engine.detection.lagged_peaks import MAX_GAP_S
@@ -323,7 +323,7 @@ class AlarmTest:
     def _may_lead_joint_step(self, candidate: Candidate, fit: Fit) -> bool:
         """Return whether `candidate.slot` is steadily doubled, and the budget allows that alarm.
 
-        Beside a known source it may be a misfit, and after a shared outage a restart.
+        Beside a known source it may be a misfit.
         """
         slot, index, reach_m = (
             candidate.slot,
@@ -344,11 +344,7 @@ class AlarmTest:
             and math.dist(track.estimate.point, candidate.point) < reach_m
             for track in self._history.state.tracks
         )
-        return (
-            bool((counts[counts >= 0] >= level_cps + step_cps / 4).all())
-            and not is_known
-            and find_restart(fit, candidate.onset, index, candidate.template) is None
-        )
+        return bool((counts[counts >= 0] >= level_cps + step_cps / 4).all()) and not is_known
 
     def _count_groups(self, is_counted: Flags) -> int:
         return len(np.unique(self._geometry.groups[is_counted]))

@@ -169,9 +169,12 @@ class RivalChanges:
         return True
 
     def _may_be_passage(self, candidate: Candidate, fit: Fit) -> bool:
-        """Return whether the detectors that stand out have peaked in turn with their neighbors."""
+        """Return whether the detectors that stand out have peaked in turn with their neighbors.
+
+        The counts are raw, because a fast vehicle's peak can pass for a corrupt reading.
+        """
         age_s = min(fit.end_s - candidate.onset[0], RETENTION_S)
-        counts = self._long_term.read_counts(fit.end_s, CHECKED_S + age_s)
+        counts = self._history.store.read(fit.end_s - CHECKED_S - age_s, fit.end_s, fit.end_s)[1:-1]
         peaks = find_peaks(self._geometry, counts, fit.dispersion)
         return may_be_passage(peaks, candidate.fault_slots, CHECKED_S, len(counts))
 

@@ -12,6 +12,7 @@ import numpy as np
 from gammamesh.engine.background import smoother
 from gammamesh.engine.background.history import Fit
 from gammamesh.engine.detection.classifier import PEAK_REACH, Candidate
+from gammamesh.engine.detection.groups import find_restart
 from gammamesh.engine.geometry import Geometry
 
 MAX_STEP_SHARE = 0.5
@@ -42,6 +43,8 @@ def has_lower_steps(geometry: Geometry, candidate: Candidate, fit: Fit, min_sigm
         & (squares[index] > squares.max(axis=0) - ONSET_SQUARES)
         & (sigmas[index:].min(axis=0) > -DROP_SIGMAS)
     )
+    if restart := find_restart(fit, candidate.onset, index, candidate.template):
+        is_stepped &= ~restart.is_member  # after a shared outage, each may return with any excess
     if not is_stepped.any():
         return False
     # A larger detector counts more from a source and from a fault alike.
