@@ -30,7 +30,7 @@ stays if it checks something more. Deleting the newer forms would have lost the 
 | WT17 | Archive repair | 65b516a8, 07a80b26 | Both limits on the leader's bytes, and the wait of 60 s | The limits are expected failures. The wait passes. |
 | WT18 | The backlog after a CPU shortage | a3f6a381 | The deleted test | Passes |
 | WT19 | An action is confirmed in 2 s | 8890eb15, e522ba58 | The real 2 s, on clocks that the test controls | Passes |
-| WT20 | The radio's bytes | 312106a8 | Also measured from 30 s after the warm-up, for 120 s, against the same targets | The rows "at startup" of `benchmarks/radio_targets.py` |
+| WT20 | The radio's bytes | 312106a8 | Also measured from 30 s after the warm-up, for 120 s, against the same targets | In one trial (seed 6000000, 2% loss) the busiest node sent 147 B/s (target 150), against 130 once settled. A reading took 32 B (target 30) in both periods. |
 | WT21 | The planted fsync bug | 19ba45a4, 972a9d09 | The script without the wait and `resume`, beside the one with them | Both catch the bug. |
 
 ## Two old tests that were wrong
