@@ -9,7 +9,7 @@
 **Fix.** The desk fetches the newest decision first, and shows it as a preview while the ordered log follows. Followers give the backlog a share of their radio, and both desks
 share each reply. [The design](desk-backlog.md) has the options and the failed attempts. No message has changed.
 
-**Cost.** During a preview, the region's decisions and its incidents' histories answer 503. A backlog takes 20% of each follower's air time on saturated radios, from the halo and
+**Cost.** During a preview, the region's decisions and its incidents' histories answer 503. A backlog takes at least 20% of each follower's air time, on saturated radios, from the halo and
 the mesh. An incident's `opened` notification can have another key at each desk, if they first see it in different decisions.
 
 **Tests.** `tests/desk/test_backlog.py` and `tests/desk/test_previews.py`.

@@ -37,13 +37,27 @@ need no translation, and the logged history replaces it with a sequence that is 
 
 | Cause | Change |
 |---|---|
-| Replies had only idle air time, which is 8 B/s on a full radio. | A follower sends them as urgent data, paced to 20% of its radio when saturated and 40% otherwise. The leader keeps to idle time, since its frames delay commits. |
+| Replies had only idle air time, which is 8 B/s on a full radio. | A follower sends them as urgent data, paced to its spare air time, but to at least 20% of its radio. The leader keeps to idle time, since its frames delay commits. |
 | Each desk fetched its own copy. | A reply goes to both, and the second desk yields. |
 | A request timed out after 30 s, while its reply was still queued, and was sent again. | An overdue range is requested again only by a replica that has nothing else to send. |
+| A reply holds one or two alarms, so one replica worked through the last range while the others idled. | An idle replica takes the second half of the longest request. |
 | Every election discarded the decisions that were pushed during the backlog. | Only a term jump does, since nothing else can lose a commit. |
 
 My first version let a follower use idle time whenever its radio did not look saturated. The load is measured over 10 s, so one reply could enter the bulk queue and stay there for
 a minute, and with it that follower's share. The nine-region script then still took 226 s. Followers now never use the bulk queue. Sharing first saved nothing, because both desks asked
 for the same range at the same moment, and each took the reply for its own; a replica now answers equal requests once.
+
+With the busiest seed of that script, whose gap has about 10 kB, the ordered stream had the alarm after these times, in one run each on shared cores:
+
+| Version | Seconds |
+|---|---|
+| Release 0.5.0 | Over 240 |
+| Shares, with idle time on followers | 226 |
+| Fixed shares of 20 and 40%, and equal requests answered once | 136, 142 |
+| A share that grows into spare air time | 121 |
+| The last range divided | 103 |
+
+That still misses 90 s for a reader of the stream. A larger share is not free: all three radios were over 90% full, and one follower's bulk queue, which carries the answers to halo requests, grew from
+1 to 6 kB meanwhile. So the minimum stays at 20%, and the operator's alarm rests on the preview.
 
 Sending sources as differences was not built. In the busiest region, sources are about half of a decision's bytes and under half of them repeat, so it would save about a fifth.

@@ -4,6 +4,7 @@ from types import SimpleNamespace
 
 import pytest
 
+from gammamesh.desk.link.decisions import DecisionFetcher
 from gammamesh.desk.link.station import PREVIEW_AFTER_S
 from gammamesh.model.decision import Reason
 from gammamesh.protocol.codec.decision_codec import encode_decision
@@ -81,3 +82,13 @@ def test_two_desks_share_one_copy_of_a_backlog():
             assert cluster.network.now < 300
         byte_counts.append(sum(item.radio.get_sent_bytes(DESK) for item in cluster.replicas))
     assert byte_counts[1] < 1.4 * byte_counts[0]
+
+
+def test_idle_replicas_divide_the_last_range_of_a_backlog():
+    requests = DecisionFetcher(0, 3, is_secondary=False).take_requests(21, [0.0] * 3, 0, 0.0)
+    assert [(rank, item.after_sequence) for rank, item in requests] == [
+        (0, 20),
+        (1, 0),
+        (2, 10),
+        (0, 5),
+    ]

@@ -15,8 +15,9 @@ from gammamesh.region.log.archive import read_encoded_decisions
 from gammamesh.region.log.store import RegionStore
 
 MAX_REPLY_BYTES, MAX_SHARE_BYTES = 600, 200
-SATURATED_SHARE_FRACTION, SHARE_FRACTION = 0.2, 0.4
-"""Of a follower's radio. Two of the smaller shares exceed a busy region's rate of decisions."""
+MIN_SHARE_FRACTION, MAX_LOAD_FRACTION = 0.2, 0.95
+"""Of a follower's radio. Two such shares exceed a busy region's rate of decisions. A share is
+larger where the other traffic leaves room below that load."""
 CROSSING_S = 5.0
 """A request this soon after the reply to another desk's equal one has crossed that reply."""
 
@@ -40,6 +41,8 @@ class DecisionReplier:
         self._create_commit = create_commit
         self._waiting: dict[int, DecisionRequest] = {}
         self._share_at = -math.inf
+        self._load_mark = -math.inf, 0
+        """The time of the last share, and the transmitter's byte count with that share."""
         self._shared: dict[int, tuple[int, float]] = {}
         """By desk, the `after_sequence` and the time of the last reply to another's backlog."""
 
@@ -73,9 +76,17 @@ class DecisionReplier:
                 size = self._send_reply(
                     [peer, *others], request, MAX_SHARE_BYTES, Priority.FRESH, now
                 )
-                fraction = SATURATED_SHARE_FRACTION if radio.is_saturated(now) else SHARE_FRACTION
-                self._share_at = now + size / (fraction * radio.bytes_per_s)
+                self._schedule_share(peer, size, now)
         return self._share_at if self._waiting else math.inf
+
+    def _schedule_share(self, peer: int, size: int, now: float) -> None:
+        """Set when the share after one of `size` bytes is due."""
+        radio, (marked_at, marked_bytes) = self._radio, self._load_mark
+        sent_bytes = radio.get_sent_bytes(peer)
+        load_fraction = max(sent_bytes - marked_bytes, 0) / (now - marked_at) / radio.bytes_per_s
+        fraction = max(MAX_LOAD_FRACTION - load_fraction, MIN_SHARE_FRACTION)
+        self._share_at = now + size / (fraction * radio.bytes_per_s)
+        self._load_mark = now, sent_bytes + size
 
     def _send_reply(
         self,
