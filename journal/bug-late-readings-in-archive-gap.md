@@ -12,6 +12,9 @@ pages as restored and tested.
 Until then a leader gives no `clear`. Checkpoints and snapshots carry the held seconds, whose readings are in the log. A late reading after the gap is tested at once, so that it delays
 no alarm, and again with its context. Late halo readings are held too, but withhold no `clear`: every snapshot is followed by some.
 
+That alone was safe, but the script still had no alarm after 600 s, because the repair of 424 entries had not finished. So a leader that holds readings also hands over to a follower
+that is sending it a missing segment. That follower has tested them already.
+
 | Other option | Verdict |
 |---|---|
 | Let no replica with a gap lead | It may be the only one that can, and followers test late readings too. |
@@ -21,6 +24,6 @@ no alarm, and again with its context. Late halo readings are held too, but withh
 **The other readers of the archive.** A rebuild already stops at a missing segment. The halo is sent from memory. A snapshot's state ends up to 32 s before the snapshot, and the new
 replica lacks those readings until the repair. The sender has scored them, and the page is completed before any late reading is tested in it.
 
-**Cost.** Such a source alarms only after the repair, which takes minutes. If no replica has the seconds, they are logged as an `evidence_gap` after 4 hours, without `clear` until then.
+**Cost.** One more change of leader. If no follower has the readings' context, such a source alarms only after the repair, which takes minutes. If no replica has the seconds, they are logged as an `evidence_gap` after 4 hours, without `clear` until then.
 
-**Tests.** `test_late_readings_in_a_gap_*` in `tests/region/test_late_context.py`, and the second test of `tests/region/test_snapshot_failover.py`.
+**Tests.** `test_late_readings_in_a_gap_*` in `tests/region/test_late_context.py`, and the last two tests of `tests/region/test_snapshot_failover.py`.

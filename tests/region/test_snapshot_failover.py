@@ -2,7 +2,10 @@
 
 from gammamesh.evaluation.simulation.measurements import list_alarms, start_cluster
 from gammamesh.model.decision import Reason, Verdict
+from gammamesh.region.log.repair import ArchiveRepair
 from gammamesh.simulator.ground_truth.scenario import SourceTruth
+
+BUILD_REQUEST = ArchiveRepair._build_request
 
 
 def test_a_leader_restored_from_a_snapshot_finds_a_source_that_appeared_meanwhile():
@@ -27,7 +30,8 @@ def test_a_leader_restored_from_a_snapshot_finds_a_source_that_appeared_meanwhil
     assert cluster.run_until(lambda: list_alarms(cluster), onset_s + 90 - cluster.time_s)
 
 
-def test_a_leader_restored_from_a_snapshot_scores_late_readings_after_its_repair(monkeypatch):
+def deliver_backfill_to_restored_leader():
+    """Return the cluster and its leader, whose archive lacks the time of a late source."""
     cluster = start_cluster(seed=5, detector_count=36)
     leader = cluster.find_leader(0)
     restored, other = (node for node in cluster.nodes[0] if node is not leader)
@@ -40,7 +44,6 @@ def test_a_leader_restored_from_a_snapshot_scores_late_readings_after_its_repair
     cluster.world.add_source(SourceTruth(**position, start_s=onset_s, end_s=onset_s + 90))
     cluster.run_for(330)
     assert not list_alarms(cluster)
-    monkeypatch.setattr("gammamesh.region.log.repair.ArchiveRepair._build_request", lambda *_: None)
     restored.replace_disk(None)
     restored.start()
     assert cluster.run_until(lambda: restored.replica.is_caught_up, 60)
@@ -49,8 +52,23 @@ def test_a_leader_restored_from_a_snapshot_scores_late_readings_after_its_repair
     leader.kill()
     assert cluster.run_until(lambda: cluster.find_leader(0) is restored, 15)
     cluster.environment.cut_links -= cuts
+    return cluster, restored
+
+
+def test_a_leader_restored_from_a_snapshot_scores_late_readings_after_its_repair(monkeypatch):
+    monkeypatch.setattr(ArchiveRepair, "_build_request", lambda *_: None)
+    monkeypatch.setattr("gammamesh.region.replica.Replica._list_successor_ranks", lambda _: [])
+    cluster, restored = deliver_backfill_to_restored_leader()
     cluster.run_for(180)
     assert cluster.desks[0].read_status(0).verdict is Verdict.UNDECIDED
-    monkeypatch.undo()
+    monkeypatch.setattr(ArchiveRepair, "_build_request", BUILD_REQUEST)
     assert cluster.run_until(lambda: list_alarms(cluster), 400, 1)
     assert list_alarms(cluster)[0][1].reason is Reason.PAST_SOURCE
+    assert cluster.find_leader(0) is restored
+
+
+def test_a_leader_that_awaits_its_repair_hands_over_to_a_follower_with_the_archive():
+    cluster, restored = deliver_backfill_to_restored_leader()
+    assert cluster.run_until(lambda: list_alarms(cluster), 90, 1)
+    assert list_alarms(cluster)[0][1].reason is Reason.PAST_SOURCE
+    assert restored.get_archive_gaps().log_indexes

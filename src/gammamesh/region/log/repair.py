@@ -172,6 +172,10 @@ class ArchiveRepair:
         write.pins += self._write.pins
         self._write, self.has_write = RegionWrite(self._region), False
 
+    def list_supplying_ranks(self) -> list[int]:
+        """Return the peers that are sending a segment which this replica lacks."""
+        return [self._peer_ranks[peer] for peer, item in self._transfers.items() if item.data]
+
     def handle_session(self, peer: int) -> None:
         self._transfers[peer].request = None
 

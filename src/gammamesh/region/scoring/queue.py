@@ -73,6 +73,10 @@ class ScoringQueue:
         return self._scorer.fault
 
     @property
+    def has_held_readings(self) -> bool:
+        return self._scorer.has_held_readings
+
+    @property
     def reports(self) -> list[NeighborReport]:
         """The neighbors' reports that a replay from the checkpoint needs."""
         return self._scorer.reports + self._waiting_reports

@@ -156,6 +156,11 @@ class Scorer:
         """Whether the engine, or the log's last decision, is behind the log after a fault."""
         return self._get_current_monitor() is None or self._is_log_unscored()
 
+    @property
+    def has_held_readings(self) -> bool:
+        """Whether late readings of this region await the repair of the archive."""
+        return bool(self._held.spans_s)
+
     # Checkpoints
 
     def load(self, checkpoint: EngineCheckpoint, log: CommittedLog) -> None:
