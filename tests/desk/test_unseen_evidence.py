@@ -167,7 +167,7 @@ class History:
         decision = self.log[desk.sequences[REGION] - 1][0]
         offset_s = self.evidence_times_s[desk.index] - decision.time_s
         status = SimpleNamespace(sequence=decision.sequence, evidence_offset_s=offset_s)
-        mirror = SimpleNamespace(get_latest_decision=lambda _: decision)
+        mirror = SimpleNamespace(get_current_decision=lambda _: decision)
         author = SimpleNamespace(
             idempotency_key=str(next(self.numbers)),
             desk=SimpleNamespace(mirror=mirror, get_link_status=lambda _: status),
