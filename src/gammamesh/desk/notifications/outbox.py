@@ -386,12 +386,16 @@ class Outbox:
         return prefix + _compute_digest(key, *late_keys) if late_keys else key, sent_at
 
     def _was_delivered_before(self, incident_id: str, unix_time: float) -> bool:
-        """Return whether every notification of `incident_id` was delivered before `unix_time`."""
+        """Return whether every notification of `incident_id` was delivered before `unix_time`.
+
+        A time in the future is from a wrong clock, and its fact may precede those deliveries.
+        """
         delivered_at = self._delivery_times.get(incident_id, self._started_at)
         is_pending = any(
             self.notifications[key].incident == incident_id for key in self.pending_keys
         )
-        return not is_pending and delivered_at + CLOCK_TOLERANCE_S < unix_time
+        is_future = unix_time > time.time() + CLOCK_TOLERANCE_S
+        return not (is_pending or is_future) and delivered_at + CLOCK_TOLERANCE_S < unix_time
 
     def _is_subscribed(
         self, announcement: Announcement, event: NotificationEvent, history: list[Notification]
