@@ -12,4 +12,7 @@ A stack that cancels a source has a sum near 0, so it stays.
 
 In the fresh seed 3410009 the change test also stayed pending, which kept the source out of the comparison. This rule now applies then too.
 
+Seed 3130010 failed again once suspects beside an alarm had shifted the times of its reviews. A refit had dated the track after two of the obstructions, so their variance
+stayed, and the counts were only 4 nats against the source. An obstruction now counts from the earliest start of the source's change.
+
 **Test.** Both seeds in `tests/known_issues/test_campaign_seeds.py`.

@@ -349,12 +349,14 @@ class LongTermReviewer:
         A decay can pass for an obstruction, whose variance would then hide the rest of that decay.
         Return `residual` without the variance of those, or None if there are none.
         """
+        # A refit of a decaying source can date its track later than its change.
+        first_s = min(track.first_s, self._state.changes[track.change_id].start[0])
         obstructions = [
             change
             for change in self._state.changes.values()
             if change.kind is ChangeKind.OBSTRUCTION
             and change.end is None
-            and track.first_s < change.start[1] <= residual.first_s
+            and first_s < change.start[1] <= residual.first_s
             and self._is_near(change.point, track.estimate.point)
         ]
         if not (obstructions and residual.is_dry):
