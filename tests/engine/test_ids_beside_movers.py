@@ -1,7 +1,13 @@
 """A standing source and one that moves beside it never share an id."""
 
+import dataclasses
+import math
+
 import pytest
 
+from gammamesh.evaluation.composed.campaigns import GROUND_TRUTHS, compose_scenario
+from gammamesh.evaluation.composed.runner import run_scenario
+from gammamesh.simulator.composed.sites import SiteLayout
 from tests.engine.builders.backfill import add_passing_source
 from tests.engine.synthetic import START_S, SyntheticSite, build_layout
 
@@ -45,3 +51,14 @@ def test_a_source_that_stands_does_not_continue_a_distant_lost_one(seed):
     add_passing_source(site, (20, 40), (1.5, 0), 6, CHANGE_S - 90, 90)
     site.add_source((170, 130), 3.5, CHANGE_S + 50)
     assert not list_shared_ids(site, lambda s: s.y_m < 80, lambda s: s.y_m > 100)
+
+
+@pytest.mark.long
+def test_the_path_of_a_faint_settled_source_does_not_jump_to_a_patient():
+    """From 2,738 s on, a patient of 5.9 cps walks 80 m from a source of 3.5 cps."""
+    scenario = compose_scenario("working-port", SiteLayout.GRID, 6_300_006)
+    trace = run_scenario(dataclasses.replace(scenario, end_s=2830), GROUND_TRUTHS["composed"])
+    sources = [source for decision in trace.decisions for source in decision.sources]
+    pairs = [(s.incident, math.dist((s.x_m, s.y_m), (631, 780))) for s in sources]
+    own_ids = {incident for incident, distance_m in pairs if distance_m < 25}
+    assert max(distance_m for incident, distance_m in pairs if incident in own_ids) < 60

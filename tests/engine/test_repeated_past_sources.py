@@ -5,17 +5,29 @@ import math
 import pytest
 
 from tests.engine.builders.backfill import add_passing_source, replay_with_outage
-from tests.engine.synthetic import START_S, SyntheticSite, build_layout
+from tests.engine.synthetic import START_S, SyntheticSite, build_layout, list_incidents
+
+PARKING_POINT = 260.0, 170.0
+
+
+def replay_walk(seed):
+    """An outage ends while a source of 150 cps walks through the region. It then parks."""
+    site, end_s = SyntheticSite(620, seed), START_S + 300
+    add_passing_source(site, (-100, PARKING_POINT[1]), (1.3, 0), 150.0, end_s - 192, 277)
+    site.add_source(PARKING_POINT, 150.0, end_s + 85)
+    return replay_with_outage(site, START_S + 20, end_s, runs_per_s=5)
 
 
 @pytest.mark.parametrize("seed", [0, 5])
-def test_a_backfill_of_a_walking_source_leaves_no_second_incident(seed):
-    site, end_s, point = SyntheticSite(620, seed), START_S + 300, (260.0, 170.0)
-    add_passing_source(site, (-100, point[1]), (1.3, 0), 150.0, end_s - 192, 277)
-    site.add_source(point, 150.0, end_s + 85)
-    (source,) = replay_with_outage(site, START_S + 20, end_s, runs_per_s=5)[-1].sources
-    assert math.dist((source.x_m, source.y_m), point) < 10
+def test_a_backfill_of_a_walking_source_leaves_no_ghost(seed):
+    (source,) = replay_walk(seed)[-1].sources
+    assert math.dist((source.x_m, source.y_m), PARKING_POINT) < 10
     assert source.strength_cps == pytest.approx(150, rel=0.2)
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="journal/bug-rerun-repeats-known-source.md")
+def test_a_backfill_of_a_walking_source_opens_no_second_incident():
+    assert len(list_incidents(replay_walk(0))) == 1
 
 
 @pytest.mark.parametrize("duration_s", [15, 40])
