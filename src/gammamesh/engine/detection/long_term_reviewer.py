@@ -378,6 +378,11 @@ class LongTermReviewer:
         signal_cps, previous = track.signal, track.estimate
         marginal = self._marginalize(residual, signal_cps)
         score, information = _project_template(marginal, signal_cps)
+        if score < information / MIN_STRENGTH_RATIO:
+            # A high counter may show a growth, but never a fall, although it lifts the field.
+            residual = self._omit_high_counters(residual, signal_cps)
+            marginal = self._marginalize(residual, signal_cps)
+            score, information = _project_template(marginal, signal_cps)
         ratio, change_nats = score / information, (score - information) ** 2 / information / 2
         is_grown = ratio > MIN_STRENGTH_RATIO and self._is_corroborated(marginal, signal_cps)
         is_weaker = ratio < 1 / MIN_STRENGTH_RATIO
@@ -413,6 +418,18 @@ class LongTermReviewer:
             track.compared_s = span[0]
             self._separate_source(track, np.maximum(track.signal, signal_cps), residual, fit)
         return is_confirmed
+
+    def _omit_high_counters(self, residual: Residual, signal_cps: Floats) -> Residual:
+        """Return `residual` with no weight on the quarantined steps beyond `signal_cps`."""
+        is_high = np.zeros(len(signal_cps), bool)
+        for slot, item in self._state.quarantines.items():
+            is_high[slot] = item.fault in RISING_FAULTS and item.end_s > residual.first_s
+        noise_cps = OUTLIER_SIGMAS * np.sqrt(residual.variances)
+        is_high &= residual.steps > MAX_MISFIT_RATIO * signal_cps + noise_cps
+        return residual._replace(
+            variances=residual.variances + is_high * (1e3 * residual.steps) ** 2,
+            is_quiet=residual.is_quiet & ~is_high,
+        )
 
     def _measure_offsets(self, track: Track, residual: Residual, fit: Fit) -> Floats:
         """Return how far the smoother's backgrounds were from the baseline as `track` arrived.
