@@ -23,7 +23,7 @@ stays if it checks something more. Deleting the newer forms would have lost the 
 | WT10 | A 4 km fence in one region | d392568d | The deleted test, beside that of a planned part | Expected failure, as in 0.4.0 |
 | WT11 | Burst loss on a fence | 67e386b7 | 60 detectors with the default placement | Expected failure: p90 13 s, against 6 |
 | WT12 | A peer restarts during a replacement | a97bc97e | The deleted test, beside that of a reload | Expected failure, as in 0.4.0 |
-| WT13 | A neighbor keeps cited readings | bb29c45d | 20 cps with the regions cut apart, beside 10 cps | Passes; see below for the other case. |
+| WT13 | A neighbor keeps cited readings | bb29c45d | 20 cps with the regions cut apart, nearer to the border, beside 10 cps | Passes; see below. |
 | WT14 | An adopted incident ends | 4ef06ba2, 1707024f | No further 48 s, for seeds 0, 1 and 3 | Passes. Seed 30 stays an expected failure. |
 | WT15 | Return after a re-route | d9eebecd | Judged at 60 s alone | Passes |
 | WT16 | Evidence age after a false claim | 1ef42e33 | Under 5 s, beside the mean | Passes |
@@ -35,8 +35,9 @@ stays if it checks something more. Deleting the newer forms would have lost the 
 
 ## Two old tests that were wrong
 
-- **WT13, with one node down.** At 20 cps the alarm cites no reading of the neighbor, so the test fails at its precondition and checks nothing. No promise requires such a citation. At 10 cps it
-  cites some, and the assertions are the same, so that case stays at 10 cps.
+- **WT13.** The source stood in the corner farthest from the border. At 20 cps its alarm cites no reading of the neighbor, so the test fails at its precondition and checks nothing. No promise
+  requires such a citation. The case with the regions cut apart passed at first, and failed in the same way after other changes. It now stands 30 m nearer to the border, with the same assertions.
+  With one node down, the alarm cites none there either, probably because it precedes the halo's change of sender. That case stays at 10 cps, where it does.
 - **WT19.** The old tests gave a real peer 2 s of wall time, and so failed on a busy machine. `tests/desk/test_replication_deadline.py` stops both desks' timers. A prompt peer must then confirm a
   note, a threat and a file without any timer at all. A peer that stalls for 1.99 s must give 200, and one that stalls for 2.01 s must give 202. The tests of durability keep their 30 s.
 

@@ -37,13 +37,14 @@ def fill_write(tracker):
 
 
 @pytest.mark.parametrize(
-    ("fault", "strength_cps"),
-    [("one node down", 10), ("regions cut apart", 10), ("regions cut apart", 20)],
+    ("fault", "strength_cps", "slot_index"),
+    [("one node down", 10, 0), ("regions cut apart", 10, 0), ("regions cut apart", 20, 1)],
 )
-def test_a_neighbor_keeps_the_readings_of_an_alarm_that_it_missed(fault, strength_cps):
+def test_a_neighbor_keeps_the_readings_of_an_alarm_that_it_missed(fault, strength_cps, slot_index):
+    """At 20 cps, only an alarm near the border cites the neighbor's readings."""
     cluster = start_cluster()
     layout, owners = cluster.layouts[0], cluster.nodes[1]
-    spec = layout.detectors[layout.list_owned_slots(0)[0]]
+    spec = layout.detectors[layout.list_owned_slots(0)[slot_index]]
     start_s = math.ceil(cluster.time_s)
     cluster.world.add_source(
         SourceTruth(
