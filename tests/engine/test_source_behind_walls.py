@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from gammamesh.model.decision import Acceptance
 from gammamesh.model.reading import NO_READING
 from tests.engine.builders.walls import (
     ONSET_S,
@@ -38,6 +39,19 @@ def test_a_source_that_a_few_detectors_see_alarms(strength_cps, visible_count, t
     assert find_first_alarm(decisions).time_s <= ONSET_S + 60
     (source,) = decisions[-1].sources
     assert math.dist((source.x_m, source.y_m), point) < 25
+
+
+@pytest.mark.parametrize("bearing", range(6))
+def test_a_source_beside_a_walled_one_gets_its_own_incident(bearing):
+    site = SyntheticSite(450, seed=bearing)
+    point = add_walled_source(site, 60, 3)
+    further = point + 35 * np.array([math.cos(bearing), math.sin(bearing)])
+    site.add_source(further, 10, ONSET_S + 200)
+    decisions = site.replay()[1]
+    first, second = decisions[-1].sources
+    assert first.incident == find_first_alarm(decisions).sources[0].incident
+    assert math.dist((first.x_m, first.y_m), point) <= first.radius_m
+    assert math.dist((second.x_m, second.y_m), further) < 25
 
 
 def test_an_outage_of_the_doubled_detector_alone_does_not_prevent_that_alarm():
@@ -75,6 +89,29 @@ def test_a_source_that_one_detector_sees_is_located_and_never_clear(was_bursting
     decisions = site.replay()[1]
     assert list_incidents(decisions) == []
     assert_located_and_never_clear(decisions, point, onset_s + 180)
+
+
+def test_the_acceptance_of_a_later_incident_nearby_does_not_end_that_circle():
+    site, accepted_s = SyntheticSite(1100), ONSET_S + 500
+    point = add_walled_source(site, 20, 1, transmission=0.0)
+    site.add_source(site.points[SLOT] - (35, 35), 10, ONSET_S + 300)
+    counts = site.draw_counts()
+    monitor = site.create_monitor(counts)
+    monitor.add_counts(START_S, counts[START_S:])
+    decisions = monitor.advance(accepted_s)
+    (source,) = decisions[-1].sources
+    acceptance = Acceptance(
+        key=1,
+        x_m=source.x_m,
+        y_m=source.y_m,
+        radius_m=source.radius_m,
+        time_s=accepted_s,
+        incidents=(source.incident,),
+        max_strength_cps=2 * source.strength_cps,
+    )
+    decisions += [monitor.accept_background(acceptance), *monitor.advance(site.end_s - 1)]
+    assert decisions[-1].sources == ()
+    assert_located_and_never_clear(decisions, point)
 
 
 def measure_alarm_share(draw_steps_cps, site_count=24):

@@ -46,7 +46,6 @@ def compute_transmissions(points, source_point):
     return WALL_TRANSMISSION + (1 - WALL_TRANSMISSION) * np.exp(-indoors_m / 5)
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="the source model has no walls")
 def test_a_source_in_a_street_reads_at_least_a_third_of_its_strength():
     site, point = build_site(list_lamp_posts(np.random.default_rng(0)), 150, seed=0), (92, 135)
     site.add_source(point, 300, ONSET_S)
@@ -55,7 +54,6 @@ def test_a_source_in_a_street_reads_at_least_a_third_of_its_strength():
     assert find_nearest_estimate(site, point)[0].strength_high_cps >= 100
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="the fit keeps only one of two mirror positions")
 def test_the_circle_holds_a_source_on_either_side_of_a_straight_fence():
     """Both sides give the same counts, so one circle has to hold both."""
     site = build_site([(30.0 * index, 0.0) for index in range(30)], 150, seed=0)

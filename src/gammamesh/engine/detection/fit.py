@@ -35,6 +35,9 @@ MIN_MODE_SHARE = 0.05
 SIGHTLINE_RADIUS_M = 0.01
 """A sightline names its detectors by position, because a plan revision can change their slots."""
 
+CHANGE_SIGMAS = 3.0
+"""[tuned] The z from which counts differ from a known source's signal."""
+
 STRENGTH_FLOOR = 0.07
 _UNIT_GRID = build_grid(np.linspace(-1, 1, 15), np.linspace(-1, 1, 15))
 _UNIT_STEP = 1 / 7
@@ -426,6 +429,22 @@ class Locator:
         )
         statistic = compute_statistic(window, predict_excess(geometry, estimate)[slots])
         return estimate._replace(statistic=statistic) if estimate.sightlines else None
+
+    def has_further_source(self, window: Measurement, signal: Floats, point: Point) -> bool:
+        """Return whether `window` still holds `signal` [slots], and a source near `point` too.
+
+        That source must explain the surplus better than a multiple of `signal` does.
+        """
+        surplus = window._replace(excess=window.excess - signal)
+        variances = window.variance + window.excess.clip(0) / window.reading_count.clip(1)
+        sds = np.sqrt(variances + (STRENGTH_FLOOR * signal) ** 2)
+        sigmas = surplus.excess / sds * (window.reading_count > 0)
+        has_dropped = (sigmas[signal > CHANGE_SIGMAS * sds] < -CHANGE_SIGMAS).any()
+        if has_dropped or (further := self.locate(surplus, point)) is None:
+            return False
+        shapes = np.array([signal, predict_excess(self._geometry, further)]) / sds
+        growth, added = (shapes @ sigmas).clip(0) ** 2 / (np.vecdot(shapes, shapes) + 1e-30)
+        return bool(added > growth + CHANGE_SIGMAS**2)
 
     def _enclose_plateau(self, window: Measurement) -> Estimate:
         """Return the center of a uniform `window`, and the least strength that lifts it all."""

@@ -41,6 +41,9 @@ of bright detectors around which they are sought."""
 LOBE_SD, COMMON_NATS = 0.4, 2.0
 """[tuned] The spread of a shield's harmonics in log(cps), and the odds against a common rise."""
 
+PAIR_COUNT, PAIR_NATS = 3, 3.0
+"""[tuned] The positions that are tried for a further source, and the cost of its fit."""
+
 SLOT_MARGIN_NATS = 0.2
 """[tuned] The lead that walls need for each lifted slot, at which every model has an error."""
 
@@ -124,14 +127,52 @@ class OcclusionTest:
         """Return a source behind walls, if one in the open with `model_cps` [slots] misfits."""
         if not self._is_misfit(model_cps):
             return None
+        densities = self._tabulate_densities()
+        nats, source = self._integrate_occluded(densities)
+        geometry = self._geometry
+        centers = geometry.positions[self._slots[np.argsort(-self._sigmas)[:CENTER_COUNT]], :2]
+        points = (centers[:, None] + geometry.spacing_m * _COARSE_RINGS[0]).reshape(-1, 2)
+        responses = geometry.compute_responses(points, self._slots, attenuation_per_m)
+        margin = SLOT_MARGIN_NATS * np.count_nonzero(self._sigmas > MIN_SIGMAS)
+        rivals = self._integrate_rivals(densities, points, responses)
+        if any(other > nats - margin for other in rivals):
+            return None
+        # Walls can also absorb a source in the open, which the scene must then separate.
+        is_joined = any(other > nats for other in self._integrate_pairs(points, responses))
+        return None if is_joined else source
+
+    def _tabulate_densities(self) -> Floats:
+        """Return the likelihood [slots, _LOG_RATES] of each slot's true excess."""
         rates_cps = np.exp(_LOG_RATES)
         spreads = self._variances[:, None] + (LOG_STEP / 2 * rates_cps) ** 2
-        densities = np.exp(-0.5 * (self._excess[:, None] - rates_cps) ** 2 / spreads)
-        densities /= np.sqrt(spreads)
-        nats, source = self._integrate_occluded(densities)
-        nats -= SLOT_MARGIN_NATS * np.count_nonzero(self._sigmas > MIN_SIGMAS)
-        rivals = self._integrate_rivals(densities, attenuation_per_m)
-        return source if all(other < nats for other in rivals) else None
+        densities: Floats = np.exp(-0.5 * (self._excess[:, None] - rates_cps) ** 2 / spreads)
+        return densities / np.sqrt(spreads)
+
+    def _integrate_pairs(self, points: Floats, responses: Floats) -> Iterator[float]:
+        """Yield the log evidence of a source behind walls, beside one in the open at `points`.
+
+        Those are tried that explain the most without exceeding any slot's excess.
+        """
+        geometry, excess, sds = self._geometry, self._excess, np.sqrt(self._variances)
+        ceilings_cps = (excess.clip(0) + MIN_SIGMAS * sds) * (1 + VISIBLE_SD)
+        limits_cps = (ceilings_cps / (responses + 1e-300)).min(axis=1)
+        weights = responses / (self._variances + (VISIBLE_SD * excess) ** 2)
+        informations = np.vecdot(weights, responses) + 1e-300
+        strengths_cps = np.minimum(weights @ excess / informations, limits_cps)
+        gains = strengths_cps * (weights @ excess - strengths_cps * informations / 2)
+        gains *= strengths_cps > self._typical_cps / 2
+        for _ in range(PAIR_COUNT):
+            if gains[best := int(gains.argmax())] <= PARAMETERS.further_source_nats:
+                return
+            gains[np.hypot(*(points - points[best]).T) < geometry.spacing_m / 2] = 0
+            model_cps = strengths_cps[best] * responses[best]
+            variances = self._variances + (VISIBLE_SD * model_cps) ** 2
+            rest = OcclusionTest(
+                geometry, self._slots, excess - model_cps, variances, self._typical_cps
+            )
+            if rest._sigmas.max() > MIN_SIGMAS:
+                nats = rest._integrate_occluded(rest._tabulate_densities())[0]
+                yield nats - PARAMETERS.further_source_nats - PAIR_NATS
 
     def _is_misfit(self, model_cps: Floats) -> bool:
         """One mast alone shows no walls: a source may be right below it."""
@@ -142,10 +183,7 @@ class OcclusionTest:
         return bool(len(squares) >= MIN_SLOT_COUNT and len(masts) > 1 and squares.sum() > limit)
 
     def _integrate_occluded(self, densities: Floats) -> tuple[float, OccludedSource]:
-        """Return the log evidence of one source that its brightest detector sees, and that source.
-
-        `densities` [slots, _LOG_RATES] is the likelihood of each slot's true excess.
-        """
+        """Return the log evidence of a source that its brightest detector sees, and that source."""
         geometry, slots, excess = self._geometry, self._slots, self._excess
         top = int((excess / geometry.efficiency[slots] * (self._sigmas > MIN_SIGMAS)).argmax())
         points = geometry.positions[slots[top], :2] + geometry.spacing_m * _FINE_RINGS[0]
@@ -199,7 +237,9 @@ class OcclusionTest:
             np.where(is_visible, self._excess / hidden_cps, 1.0),
         )
 
-    def _integrate_rivals(self, densities: Floats, attenuation_per_m: float) -> Iterator[float]:
+    def _integrate_rivals(
+        self, densities: Floats, points: Floats, responses: Floats
+    ) -> Iterator[float]:
         """Yield the log evidence of each explanation without walls.
 
         Their fits use least squares, whose errors bound an outlier's cost. So each fitted excess is
@@ -210,10 +250,7 @@ class OcclusionTest:
         null_nats = (np.log(precisions) - self._sigmas**2).sum() / 2
         cable_nats = integrate_cable(scores, np.diag(precisions), shape)
         yield null_nats + cable_nats - PARAMETERS.further_fault_nats
-        centers = geometry.positions[self._slots[np.argsort(-self._sigmas)[:CENTER_COUNT]], :2]
-        points = (centers[:, None] + geometry.spacing_m * _COARSE_RINGS[0]).reshape(-1, 2)
-        log_areas = np.tile(_COARSE_RINGS[1], len(centers))
-        responses = geometry.compute_responses(points, self._slots, attenuation_per_m)
+        log_areas = np.resize(_COARSE_RINGS[1], len(points))
         tables = [densities @ _build_kernel(1.0, sd) + 1e-30 for sd in OPEN_SDS]
         fits = itertools.chain(
             [self._fit_lobes(points, responses, log_areas)],

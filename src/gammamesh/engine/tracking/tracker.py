@@ -613,6 +613,10 @@ class Tracker:
         del state.changes[key]
         change.end = end
         window = self._meter.measure_mean(track, fit, first_s, fit.end_s, span[0])
+        is_walled = bool(previous.sightlines) and change.start[1] + SIMULTANEOUS_S < span[1]
+        if is_walled and self._locator.has_further_source(window, track.signal, point):
+            # Behind walls, a refit can explain any added pattern, and the scene does not run.
+            return self._add_further_source(track, window, span, point, fit)
         estimate = self._meter.locate_source(window, point, previous.attenuation_per_m)
         if estimate is None:
             return False

@@ -13,19 +13,21 @@ from gammamesh.engine.background.changes import ChangeKind
 from gammamesh.engine.detection.classifier import PEAK_REACH
 from gammamesh.engine.detection.quarantine import HOLD_S
 from gammamesh.engine.geometry import Geometry
-from gammamesh.engine.parameters import PARAMETERS
 from gammamesh.engine.state.structures import EngineState
-from gammamesh.engine.verdict.unverified import HIGH_REACH, ITEM_REACH, build_item
+from gammamesh.engine.tracking.tracker import SETTLING_S
+from gammamesh.engine.verdict.unverified import HIGH_REACH, ITEM_REACH, build_item, find_accepted
 from gammamesh.model.decision import Cause, UnverifiedItem
 
 
 def list_high_items(geometry: Geometry, state: EngineState) -> list[UnverifiedItem]:
-    """Return a circle around each set of adjacent high detectors, and around a doubled one.
+    """Return an unaccepted circle for each set of adjacent high detectors, or a doubled one.
 
     A smaller step of one mast is left to its ring (journal/detectors-that-rise-together.md).
     """
     remaining, items = _list_stepped_slots(geometry, state), []
     reach_m = PEAK_REACH * geometry.spacing_m
+    # An operator who accepts an incident has not surveyed an unrelated step beside it.
+    surveys = [item for item in state.acceptances.values() if not item.incidents]
     while remaining:
         distances_m = geometry.compute_distances_m(geometry.get_point(remaining[0]))
         slots = [slot for slot in remaining if distances_m[slot] < reach_m]
@@ -38,14 +40,15 @@ def list_high_items(geometry: Geometry, state: EngineState) -> list[UnverifiedIt
         if is_near and (is_doubled or len(set(geometry.groups[slots])) > 1):
             radius_m = max(np.hypot(*(points - center).T).max(), HIGH_REACH * geometry.spacing_m)
             since_s = max(state.quarantines[slot].first_s for slot in slots)
-            items.append(build_item((x_m, y_m), radius_m, since_s, Cause.POSSIBLE_SOURCE))
+            if not find_accepted(geometry, surveys, center[None], since_s)[0]:
+                items.append(build_item((x_m, y_m), radius_m, since_s, Cause.POSSIBLE_SOURCE))
     return items
 
 
 def _list_stepped_slots(geometry: Geometry, state: EngineState) -> list[int]:
     """Return the slots that are quarantined with a step that lasts, the highest step first.
 
-    A step that came with a known source nearby, or before it, is that source's misfit.
+    A step that came with a known source nearby is that source's misfit.
     """
     sources = [c for c in state.changes.values() if c.kind is ChangeKind.SOURCE and c.end is None]
     slots = [
@@ -57,7 +60,7 @@ def _list_stepped_slots(geometry: Geometry, state: EngineState) -> list[int]:
         and geometry.active[slot]
         and not any(
             math.dist(source.point, geometry.get_point(slot)) < ITEM_REACH * geometry.spacing_m
-            and item.first_s < source.start[1] + PARAMETERS.covered_deadline_s
+            and source.start[0] - SETTLING_S < item.first_s < source.start[1] + SETTLING_S
             for source in sources
         )
     ]

@@ -229,7 +229,7 @@ class Verifier:
         self._open_cells.update(fit, classes, is_excluded=is_excluded)
         sources = self._list_unaccepted(state.site_memory.calibration_peaks)
         sources += self._list_unaccepted(self._list_long_term_items())
-        sources += self._list_unaccepted(list_high_items(self._geometry, state))
+        sources += list_high_items(self._geometry, state)
         excesses = self._list_unaccepted(state.site_memory.excess_items)
         first = fit.find_bin(fit.end_s - PARAMETERS.slow_deadline_s)
         is_dry = fit.get_peak_wetness(first) <= PARAMETERS.dry_field
