@@ -21,6 +21,9 @@ An alarm on a source between walls could also end as `signal_lost`, after the tr
 - I first scored the rivals by least squares, with errors in proportion to the measured excess. That bounds an outlier's cost at 5.5 nats, so one open source beat the walls on 30 of 30 sites with two lit detectors. Scored with the same lognormal densities, the walls win on 29.
 - With only up to four open sources as rivals, six existing tests failed. Eight doubled counters, a shielded source's lobes, eight simultaneous sources and a patch of rain all passed for walls. The rivals now include a cable, lobes and a common rise, and walls need 0.2 nats for each lifted detector.
 - Resuming the scene after 30 minutes let it replace 100 cps by 17 to 21 on 2 of 3 sites, once a second source arrived. It now resumes only for an accepted source.
+- Pausing the scene hid a second source, as an independent test showed. Ten cps arrived 45 m from a walled source, and a refit took it for new sightlines on 4 of 6 sites. `Tracker.change` now gives a rise its own track, unless
+  a bright detector has dropped or a growth explains it as well. All 6 sites then have two incidents.
+- Walls also absorbed a source that arrived in the same second, 100 to 120 m away, on 4 of 8 sites. They must now beat walls plus one source in the open, and all 8 have two incidents. At 45 m the two remain one incident.
 
 | Mean counts of 30 sites a row, on the seeds that I tuned with | Taken for walls | Circle holds, before → after | Strength holds |
 |---|---|---|---|
@@ -33,7 +36,7 @@ An alarm on a source between walls could also end as `signal_lost`, after the tr
 
 ## Cost
 
-The test takes 50 to 150 ms on a busy core, for each estimate that misfits. While such a source stands, its region does not separate further sources that arrive together.
+The test takes 50 to 230 ms on a busy core, for each estimate that misfits. While such a source stands, only the classifier finds further ones in its region. If it doubles, its strength often stays, and a circle appears beside it.
 A faint source behind walls shows no misfit, and still reads too weak. A moving source's path has no walls.
 
 ## Test
