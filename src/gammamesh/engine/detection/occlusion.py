@@ -146,7 +146,8 @@ class OcclusionTest:
         rates_cps = np.exp(_LOG_RATES)
         spreads = self._variances[:, None] + (LOG_STEP / 2 * rates_cps) ** 2
         densities: Floats = np.exp(-0.5 * (self._excess[:, None] - rates_cps) ** 2 / spreads)
-        return densities / np.sqrt(spreads)
+        densities /= np.sqrt(spreads)
+        return densities
 
     def _integrate_pairs(self, points: Floats, responses: Floats) -> Iterator[float]:
         """Yield the log evidence of a source behind walls, beside one in the open at `points`.
