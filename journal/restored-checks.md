@@ -47,14 +47,25 @@ It reported 0, 2 and 0 false alarms in three histories in which 18, 41 and 17 in
 sources under the common match rule, measured to their routes of the last 180 s. Any other incident is a false alarm, also at a departed stack. The deadline of 90 s and the rules on missed
 sources and on ids hold beside traffic too. `benchmarks/main_job.py` counts false alarms by the same rule.
 
-Removing the exemptions alone would have blamed the product wrongly in three ways. `tests/evaluation/history/test_rules.py` tests each correction, and the cases that it must not excuse.
+Removing the exemptions alone would have blamed the product wrongly in two further ways. `tests/evaluation/history/test_rules.py` tests each correction.
 
 | Wrong report | Correction |
 |---|---|
 | A source on a road has no incident, because its estimate is nearer to a truck's route than to the source. | A report that fits both belongs to the source, unless its incident also follows the traffic elsewhere. |
 | A source is "detectable" in rain (59 reports in one storm) or beside a truck, because the filter subtracted only the dry background. | The manifest records the true rates of rain and traffic. The filter subtracts them, with the 25% error that it allows for other sources. |
-| `clear` follows a loss of coverage, where a learned yard made cells slow. | A fall is excused only after a stack has arrived in or beside the region, and only if it lasts. The real bug that this rule once found, a fall for 5 s, is still reported. |
 
-The three histories were not checked again.
+The second correction is looser than 0.4.0's rule in rain, and right. A ghost within 60 to 75 m of a route of the last 180 s still passes as the traffic's. The three histories were not checked again.
+
+A third correction was tried and removed. A learned yard makes cells slow, which the checker reports as `clear` after a loss of coverage. Excusing a lasting fall after a stack's arrival
+excused any lasting loss in a port. A bound from the stack's size would be wrong, because a few stacks can make a whole region slow. So the rule is that of 0.4.0, and can blame a yard wrongly.
+
+## The second reading
+
+An independent reader compared every row with 0.4.0, without running it, and found the excuse for yards. It confirmed the other rows, with these limits:
+
+- WT13 is restored only in part. Its source of 20 cps was moved after that reading.
+- WT17: `test_a_segment_waits_until_the_replica_has_applied_its_last_entry` was replaced in 65b516a8, and is not back.
+- WT18 runs on the newer model of the CPU.
+- WT19 is as strict on the limit of 2 s, but no test bounds the real latency.
 
 **Cost.** `gammamesh simulate` makes half as many runs again. The restored tests take about 6 more minutes of one core.

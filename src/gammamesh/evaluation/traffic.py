@@ -13,7 +13,7 @@ from gammamesh.evaluation.composed.threats import (
     NEIGHBOR_CPS,
     STACK_DISTANCE_M,
 )
-from gammamesh.model.site import Bounds, Site
+from gammamesh.model.site import Site
 from gammamesh.simulator.composed.composer import Composer
 from gammamesh.simulator.composed.events import Gap, Point
 from gammamesh.simulator.composed.working_port import Port
@@ -43,19 +43,6 @@ class Traffic(Struct, frozen=True):
         """Return the distance in meters to the routes of the `LINGER_S` until `time_s`."""
         passages = self._list_passages(position_m, time_s - LINGER_S, time_s)
         return min((distance_m for _, distance_m in passages), default=math.inf)
-
-    def has_stack_arrived(self, bounds_m: Bounds, time_s: float) -> bool:
-        """Return whether a stack has arrived in or beside `bounds_m` by `time_s`."""
-        west, south, east, north = bounds_m
-        return any(
-            stack.start_s <= time_s
-            and math.hypot(
-                max(west - stack.x_m, 0, stack.x_m - east),
-                max(south - stack.y_m, 0, stack.y_m - north),
-            )
-            <= stack.radius_m + STACK_DISTANCE_M
-            for stack in self.stacks
-        )
 
     def is_near(self, source: SourceTruth, detectors: set[int], last_s: float) -> bool:
         """Return whether traffic disturbs `source`, which `detectors` see, until `last_s`."""

@@ -394,24 +394,16 @@ def test_rule_holds_beside_traffic(correct_history, mutate, rule):
     assert rule in list_rules(history)
 
 
-@pytest.mark.parametrize(
-    ("offset_m", "start_s", "is_lasting", "is_violation"),
-    [(0, 0, True, False), (0, 0, False, True), (1000, 0, True, True), (0, 10**6, True, True)],
-    ids=["yard", "brief fall", "distant stack", "later stack"],
-)
-def test_only_a_yard_explains_a_fall_of_coverage(
-    correct_history, offset_m, start_s, is_lasting, is_violation
-):
+def test_a_stack_excuses_no_loss_of_coverage(correct_history):
     history = copy.deepcopy(correct_history)
     (source,) = history.manifest.sources
-    stack = Obstruction(x_m=source.x_m + offset_m, y_m=source.y_m, start_s=start_s)
+    stack = Obstruction(x_m=source.x_m, y_m=source.y_m, start_s=0)
     history.manifest.traffic = Traffic(stacks=(stack,))
     reads = sorted(list_events(history, events.StatusRead), key=lambda read: read.start_s)
     for index, read in enumerate(reads[-30:]):
-        is_low = index >= 10 and (is_lasting or index < 20)
         read.statuses[0].verdict = "clear"
-        read.statuses[0].covered_fraction = 0.1 if is_low else 0.9
-    assert ("P4 clear after losing coverage" in list_rules(history)) == is_violation
+        read.statuses[0].covered_fraction = 0.9 if index < 10 else 0.1
+    assert "P4 clear after losing coverage" in list_rules(history)
 
 
 @pytest.mark.parametrize("disturbance", ["rain", "hotspot"])

@@ -48,7 +48,7 @@ Match = tuple[Decision, Source]
 def check_verdicts(history: History, views: list[RegionView], report: Report) -> None:
     for view in views:
         _check_outages(view, report)
-        _check_coverage(history.manifest, view, report)
+        _check_coverage(view, report)
         check_explanations(history.manifest, view, report)
     matches = _match_incidents(history, report)
     _check_takeovers(history.manifest, matches, report)
@@ -79,27 +79,17 @@ def _check_outages(view: RegionView, report: Report) -> None:
             report.add_violation("P4 evidence age understated", f"{evidence}; age {age_s}")
 
 
-def _check_coverage(manifest: Manifest, view: RegionView, report: Report) -> None:
-    """A loss of covered area must end `clear`.
-
-    A learned yard is no loss: its cells become slow after a stack has been seen, and stay so.
-    """
-    earlier_fraction, bounds_m = 0.0, manifest.region_bounds_m[view.region]
-    for index, seen in enumerate(view.statuses):
-        if seen.status.verdict != "clear":
-            continue
-        fraction = seen.status.covered_fraction
-        if fraction >= KEPT_COVERAGE_FRACTION * earlier_fraction:
+def _check_coverage(view: RegionView, report: Report) -> None:
+    """A fall of the covered area must end `clear`. A history cannot tell a learned yard from it."""
+    earlier_fraction = 0.0
+    for seen in view.statuses:
+        if seen.status.verdict == "clear":
+            fraction = seen.status.covered_fraction
+            if fraction < KEPT_COVERAGE_FRACTION * earlier_fraction:
+                evidence = f"{seen}; {fraction} after {earlier_fraction} covered"
+                report.add_violation("P4 clear after losing coverage", evidence)
+                return
             earlier_fraction = max(earlier_fraction, fraction)
-            continue
-        later_fraction = max(later.status.covered_fraction for later in view.statuses[index:])
-        is_lasting = fraction >= KEPT_COVERAGE_FRACTION * later_fraction
-        if not (is_lasting and manifest.traffic.has_stack_arrived(bounds_m, seen.read.end_s)):
-            evidence = f"{seen}; {fraction} after {earlier_fraction} covered"
-            report.add_violation("P4 clear after losing coverage", evidence)
-            return
-        report.counts["lasting falls of coverage beside a stack"] += 1
-        earlier_fraction = fraction
 
 
 def _match_incidents(history: History, report: Report) -> list[list[Match]]:
