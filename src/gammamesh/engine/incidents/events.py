@@ -12,6 +12,7 @@ from gammamesh.engine.incidents.association import (
     BORDER_REACH,
     GRACE_S,
     LATE_S,
+    MAX_STRENGTH_RATIO,
     MAX_UNTRACKED_S,
     OWNER_TIMEOUT_S,
     SETTLING_S,
@@ -214,6 +215,8 @@ class Incidents:
         spacing_m, known = self._geometry.spacing_m, self._references.get(incident)
         outside_m = self._geometry.get_distance_outside_m((record.x_m, record.y_m))
         is_located = record.radius_m < spacing_m and outside_m < BORDER_REACH * spacing_m
+        # A wide interval overlaps both sources, so it would lead from one to the other.
+        is_located &= record.strength_high_cps < MAX_STRENGTH_RATIO * record.strength_low_cps
         found_s = incident.track.found_s if incident.track else NEVER_S
         is_established = is_located and record.last_s >= found_s + SETTLING_S
         if is_established and not (record.is_moving and known and not known.is_moving):
