@@ -23,11 +23,12 @@ On 9 fresh sites from seeds 6102000 and 6107000, with a truck every 300 or 120 s
 ## What failed
 
 - An earlier trial looked for peaks only in the last 96 s, and still blamed the row's first detector. The search now starts at the candidate's onset.
-- On 2 of the script's first 10 sites, that detector was still blamed for 8 to 18 minutes. The next detector's peak had lasted one second, and was dropped as corrupt. The veto now reads raw counts, and both sites pass.
+- On 2 of the script's first 10 sites, that detector was still blamed for 8 to 18 minutes. The next detector's peak had lasted one second, and was dropped as corrupt. The veto now reads such spikes, and both sites pass.
+- Reading all raw counts let a neighbor with a corrupt reading every 30 s prevent a quarantine, on 6 of 6 sites of an independent test. Only rare spikes count now.
 
 ## Cost
 
-No detector is quarantined in the first 20 s of a peak. Two adjacent detectors that burst independently can pass for a road, which delays their quarantine. A road that lifts only one detector still makes it `bursting`.
+No detector is quarantined in the first 20 s of a peak. Adjacent detectors that burst independently can pass for a road, which delays their quarantine. In an independent test, three of them raised 8 false incidents on 6 of 6 sites, against 4 on 4 before (`tests/known_issues/test_open_independent_bursts.py`). A road that lifts only one detector still makes it `bursting`.
 
 ## Test
 

@@ -55,6 +55,14 @@ def test_a_lagged_peak_counts_although_it_is_dropped_as_corrupt():
     assert faults == {FAULTY_SLOT + 10: DetectorFault.CORRUPT_READINGS}
 
 
+def test_a_neighbor_with_frequent_corrupt_readings_prevents_no_quarantine():
+    site = SyntheticSite(300)
+    add_bursts(site, START_S + 100, site.end_s)
+    counts = site.draw_counts()
+    counts[START_S + 5 :: 29, FAULTY_SLOT + 10] = 65_535
+    assert FAULTY_SLOT in site.replay(counts)[0].get_health().quarantined_slots
+
+
 @pytest.mark.parametrize("seed", range(2))
 def test_only_the_bursting_detector_beside_a_busy_road_is_quarantined(seed):
     site = SyntheticSite(800, seed)

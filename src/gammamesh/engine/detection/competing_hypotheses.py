@@ -15,7 +15,7 @@ from gammamesh.engine.detection.classifier import (
     Hypothesis,
 )
 from gammamesh.engine.detection.dry_comparison import is_drying
-from gammamesh.engine.detection.lagged_peaks import find_peaks, may_be_passage
+from gammamesh.engine.detection.lagged_peaks import MAX_GAP_S, find_peaks, may_be_passage
 from gammamesh.engine.detection.quarantine import CHECKED_S, Quarantines
 from gammamesh.engine.detection.vehicles import compute_shadow_sd
 from gammamesh.engine.geometry import Geometry
@@ -171,10 +171,15 @@ class RivalChanges:
     def _may_be_passage(self, candidate: Candidate, fit: Fit) -> bool:
         """Return whether the detectors that stand out have peaked in turn with their neighbors.
 
-        The counts are raw, because a fast vehicle's peak can pass for a corrupt reading.
+        A fast vehicle's peak can pass for a corrupt reading, so a slot's spikes count while they
+        are too rare to be within MAX_GAP_S of most bursts.
         """
-        age_s = min(fit.end_s - candidate.onset[0], RETENTION_S)
-        counts = self._history.store.read(fit.end_s - CHECKED_S - age_s, fit.end_s, fit.end_s)[1:-1]
+        length_s = CHECKED_S + min(fit.end_s - candidate.onset[0], RETENTION_S)
+        counts = self._long_term.read_counts(fit.end_s, length_s)
+        raw = self._history.store.read(fit.end_s - length_s, fit.end_s, fit.end_s)[1:-1]
+        is_spike = (counts < 0) & (raw > 2 * fit.states[-1, smoother.REFERENCE])
+        is_rare = 4 * MAX_GAP_S * (is_spike.sum(axis=0) - 1) < length_s
+        counts = np.where(is_spike & is_rare, raw, counts)
         peaks = find_peaks(self._geometry, counts, fit.dispersion)
         return may_be_passage(peaks, candidate.fault_slots, CHECKED_S, len(counts))
 
