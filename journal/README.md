@@ -31,6 +31,9 @@ Its figures and module names are those of its day, and the [manual](../README.md
 - [Which area coverage counts](coverage-land.md)
 - [Region size and halo width: the detection side](region-size-detection.md)
 - [Containing engine exceptions](engine-faults.md)
+- [Detectors that rise together, with a quiet ring](detectors-that-rise-together.md)
+- [When an id continues](incident-identity.md)
+- [When `clear` may skip a cell that has not excluded an onset](waived-cells.md)
 
 ## Rain and faulty counters
 
@@ -106,6 +109,8 @@ Its figures and module names are those of its day, and the [manual](../README.md
 - [Attachments are files beside the records, and a package is fetched by priority](evidence-package.md)
 - [A report uses only what both desks have](period-report.md)
 - [The isotope class](isotope-class.md)
+- [The present before the past, at a desk with a backlog](desk-backlog.md)
+- [When a visit without its required class sounds](required-class-deadline.md)
 
 ## Speed and scale
 
@@ -133,6 +138,8 @@ Its figures and module names are those of its day, and the [manual](../README.md
 - [Launcher and simulated site time](launcher.md)
 - [CI stages side by side](ci-stages.md)
 - [The independent check of the promises, for 0.5.0](promise-check-0.5.0.md)
+- [Restoring the checks that 0.5.0 had loosened](restored-checks.md)
+- [What became of each bug that was listed against 0.5.0](status-of-listed-bugs.md)
 
 ## Defects
 
@@ -267,6 +274,19 @@ Most of these are fixed. The [known issues](../docs/known-issues.md#defects) lis
 - [The verdict alternated for hours after any acceptance](bug-verdict-alternates-after-acceptance.md)
 - [Two weak false alarms in 3.7 city-weeks (one fixed)](bug-weak-false-alarms-in-long-runs.md)
 - [A wrong first estimate was never corrected](bug-wrong-estimate-becomes-final.md)
+- [An alarm hides the region's other suspects](bug-alarm-hides-suspects.md)
+- [A brief source in an outage counted as an accepted one 64 m away](bug-brief-source-counts-as-neighboring-incident.md)
+- [A source beside a fence had a small circle on the wrong side](bug-fence-source-on-wrong-side.md)
+- [Adding a district ended the alarm of a source that still stood in it](bug-handover-to-calibrating-region.md)
+- [One high counter ended the incident of a source that still stood](bug-high-counter-ends-standing-source.md)
+- [One late reading withholds `clear` for over half a minute](bug-late-reading-withholds-clear.md)
+- [A live source took the id of a past visit, and did not sound](bug-live-source-joins-past-incident.md)
+- [A moving source's path absorbed a shower](bug-path-absorbs-rain.md)
+- [A rerun listed or subtracted a known source again](bug-rerun-repeats-known-source.md)
+- [Trucks got the detectors of their road quarantined](bug-road-traffic-blinds-detectors.md)
+- [A source between walls was quarantined away, and then `clear`](bug-source-between-walls-is-clear.md)
+- [A source that replaced another during an outage kept its id and its response](bug-source-replaced-in-outage.md)
+- [A source in a street read 10 to 100 times too weak](bug-street-source-misplaced.md)
 
 ### The radio and detectors
 
@@ -281,6 +301,8 @@ Most of these are fixed. The [known issues](../docs/known-issues.md#defects) lis
 - [A serial counter that changes its format has wrong lines archived (open)](bug-serial-format-change-archived.md)
 - [One detector's keys spoke for its whole region](bug-stolen-detector-key.md)
 - [A serial total was archived as counts, or no longer sent](bug-total-loses-its-format.md)
+- [Early firmware of the GMC-500 and 600 gave no count](bug-gmc-record-size.md)
+- [A Rad Pro's late reply was taken for the next poll's](bug-late-reply-answers-next-poll.md)
 
 ### Consensus, storage and time
 
@@ -353,6 +375,9 @@ Most of these are fixed. The [known issues](../docs/known-issues.md#defects) lis
 - [`up` refused a released data directory whose site has `NULL` masts](bug-up-refuses-released-null-masts.md)
 - [`up` skipped counts after a backup or a copy](bug-up-resumes-by-modification-time.md)
 - [A running total of 8 bits was archived as counts](bug-wrapping-total-as-counts.md)
+- [After a clock correction, regions ignored their neighbors' incidents](bug-halo-ignored-after-clock-correction.md)
+- [Late readings are scored without their context](bug-late-readings-in-archive-gap.md)
+- [An upgrade stops a region that has a dead node](bug-upgrade-stops-region-with-dead-node.md)
 
 ### The desk and the console
 
@@ -489,6 +514,24 @@ Most of these are fixed. The [known issues](../docs/known-issues.md#defects) lis
 - [`watch` never found a desk on a new port](bug-watch-keeps-old-url.md)
 - [`watch` left replacements out of its output](bug-watch-omits-replacements.md)
 - [A second known source took over an incident without asking](bug-wider-registration-takes-over.md)
+- [One attached spectrum broke its upload and every package](bug-attached-spectrum-breaks-package.md)
+- [A desk learns the past before the present](bug-backlog-delays-alarm.md)
+- [The console discarded what an operator had entered](bug-console-discards-unsent-input.md)
+- [Smaller faults of the console's pages](bug-console-pages-omit-or-mislead.md)
+- [A correction moved the closing time, and blanked the finding](bug-correction-moves-closing.md)
+- [The most dangerous incident was on neither the banner nor the list](bug-dangerous-incident-hidden.md)
+- [An edit of a known source silenced alarms that nobody had named](bug-edit-covers-unnamed-incidents.md)
+- [A revoked login finished its requests, and the shared token could sign as anyone](bug-ended-or-shared-token-acts.md)
+- [A moving source's old position was shown as live](bug-frozen-position-shown-as-live.md)
+- [A record from a fast clock keeps an all-clear last](bug-future-record-keeps-all-clear-last.md)
+- [A lagging desk drops markers, and sends an old position](bug-lagging-desk-outputs.md)
+- [One interrupted region hid a shower over nineteen](bug-one-interruption-hides-rain.md)
+- [A patrol's phone lost, repeated and misdated reports](bug-phone-loses-reports.md)
+- [The copy of records started over, and never ended on a slow link](bug-record-copy-starts-over.md)
+- [A restored desk serves its backup as the present](bug-restored-desk-serves-older-sequence.md)
+- [An unanswered alarm went quiet when its track was thinned](bug-thinned-track-forgets-violation.md)
+- [A class that was never measured counted as the required one](bug-unmeasured-class-counts-as-required.md)
+- [An upgraded desk ignored what operators did at the other](bug-upgrade-drops-old-desks-records.md)
 
 ### Files, planning and tools
 
@@ -550,6 +593,13 @@ Most of these are fixed. The [known issues](../docs/known-issues.md#defects) lis
 - [The time of an upload was read as that of its reading](bug-upload-time-read.md)
 - [A logger's uptime column was preferred to its timestamps](bug-uptime-column-wins.md)
 - [Count files with two meanings](bug-varying-sample-count-read.md)
+- [`generate` overwrote a user's site](bug-generate-overwrites-site.md)
+- [A revision hung, or planned links beyond the radios' range](bug-group-without-head.md)
+- [One long cell froze both desks](bug-long-cell-freezes-desk.md)
+- [`restore` kept whatever file was already there](bug-restore-skips-existing-files.md)
+- [Seven small faults of the tools and the desk](bug-small-faults-of-tools.md)
+- [Spectrum files were misread without a message](bug-spectrum-files-misread.md)
+- [A threat was called harmless, or absent](bug-threat-called-harmless-or-absent.md)
 
 ### Other defects
 
