@@ -92,3 +92,10 @@ def test_idle_replicas_divide_the_last_range_of_a_backlog():
         (2, 10),
         (0, 5),
     ]
+
+
+@pytest.mark.xfail(reason="the decisions before the alarm need more air time than 90 s has")
+def test_a_reader_of_the_ordered_log_gets_an_alarm_behind_a_backlog_within_90_s():
+    cluster = create_backlog(3000)
+    run_busy(cluster, 90)
+    assert cluster.decisions[-1].sources
