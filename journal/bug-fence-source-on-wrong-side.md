@@ -15,6 +15,10 @@ The locator and the scene each integrate the posterior around one mode. A row ha
 `Locator.enclose_mirror` reflects each estimate across its two nearest masts. If that image has 5% of the posterior, the radius grows to hold it. The center stays at the likelier mode.
 The midpoint would be 30 m off on every site, and the counts cannot do better than half of the sites.
 
+## What failed
+
+A walker's estimate from 13 s grew from 7 to 27 m, so its move was not recognized, and it got a second incident. An image within a spacing is now left out of an estimate from under 32 s.
+
 ## Test
 
 `tests/engine/test_ambiguous_positions.py`: `test_the_circle_of_a_source_beside_a_row_holds_both_sides`

@@ -6,7 +6,8 @@ import numpy as np
 import pytest
 
 from gammamesh.model.site import DetectorSpec, RegionLayout
-from tests.engine.synthetic import START_S, SyntheticSite, list_incidents
+from tests.engine.builders.backfill import add_passing_source
+from tests.engine.synthetic import START_S, SyntheticSite, build_layout, list_incidents
 
 BLOCK_M, STREET_WIDTH_M, ONSET_S = 90, 20, START_S + 60
 
@@ -67,3 +68,11 @@ def test_the_circle_of_a_source_beside_a_row_holds_both_sides(seed):
     decisions = site.replay()[1]
     for point in (610, 30), (610, -30):
         assert_one_true_incident(decisions, point, 60)
+
+
+def test_the_mirror_image_of_a_new_walker_gives_it_no_second_incident():
+    site = SyntheticSite(280, 2, build_layout(7, seed=2))
+    add_passing_source(site, (120, 270), (0, -1.6), 60, ONSET_S, 90)
+    site.add_source((130, 130), 5, ONSET_S + 80)
+    decisions = site.replay()[1]
+    assert len(list_incidents([item for item in decisions if item.time_s < ONSET_S + 80])) == 1

@@ -32,6 +32,9 @@ POSITION_FLOOR = 0.08
 MIN_MODE_SHARE = 0.05
 """[spec] A second mode with this share of the posterior belongs in the 95% circle."""
 
+MIN_MIRROR_S = 32
+"""[tuned] A circle from fewer seconds omits a near image, or it would hide a walker's move."""
+
 SIGHTLINE_RADIUS_M = 0.01
 """A sightline names its detectors by position, because a plan revision can change their slots."""
 
@@ -395,6 +398,9 @@ class Locator:
         origin, end, point = complex(positions[0]), complex(others[0]), complex(*estimate.point)
         image = origin + (end - origin) * ((point - origin) / (end - origin)).conjugate()
         if abs(image - point) < 2 * estimate.radius_m:  # one mode, which the fit has integrated
+            return estimate
+        is_new = window.reading_count.max() < MIN_MIRROR_S
+        if is_new and abs(image - point) < geometry.spacing_m:
             return estimate
         middle = (image + point) / 2
         inputs = slots, window.select(slots), (middle.real, middle.imag), estimate.attenuation_per_m
