@@ -16,17 +16,23 @@ The ranges are over the seeds, and the shares are for one test.
 |---|---|---|---|---|
 | Before: below 4.5 nats of an excess in rain, and 7 when dry | 27 to 40% | 0 to 19% | | |
 | Never | 0 | 0 | 86% | 48% |
-| While the target's log likelihood ratio is below 2 | 9 to 16% | 0 to 1% | 9% | 3% |
-| Chosen: below 0 | 2 to 5% | under 0.5% | 27% | 9% |
+| Chosen in rain: while the target's log likelihood ratio is below 2 | 9 to 16% | 0 to 1% | 9% | 3% |
+| Chosen when dry: below 0 | 2 to 5% | under 0.5% | 27% | 9% |
 | Below -2 | 0 to 1% | under 0.5% | 43% | 19% |
 
 An exclusion needs z of about 7, which these cells never reach again, so "never" leaves a harbor undecided after each shower until every such cell has been surveyed.
-The two demands conflict, and the chosen rule is the one at which the counts are against the source. A baseline with over 30 dry minutes since has gained
+The two demands conflict. With 0 in rain too, a day of weather in `test_targets.py` was `clear` for 48% of its rain, against a gate of 60%; with 2, for 62%.
+A baseline with over 30 dry minutes since has gained
 drift, so it only continues a test that withholds `clear`.
 
 ## What failed
 
 Making the cell a suspect whenever it withheld `clear` in dry weather. A ratio just above 0 often falls again, and `clear` then followed a suspicion (`false-clear` 2000137).
-A suspect now needs 4.5 nats. Below that, the region is `undecided` without a position.
+With 4.5 nats that still happened (`false-clear` 1). Only an excess of 7 nats, which needs an exclusion to end, is now a suspect. Below that, the region is `undecided` without a position.
 
-**Test.** `test_a_source_whose_cell_turns_blind_is_never_cleared` in `tests/known_issues/test_campaign_seeds.py`.
+## Still open
+
+Both seeds above still get `clear` in rain, in tests in which their source has between 0 and 2 nats. A threshold of 0 in rain fixes both, and keeping `clear` withheld from 2 nats
+down to 0 fixes 5570020. Those give 48% and 54% of `clear` in the rain of `test_targets.py`, so the gate of 60% rules out both. The last commit with 0 in rain is 346a18a9.
+
+**Expected failure.** `test_a_source_whose_cell_turns_blind_is_never_cleared` in `tests/known_issues/test_campaign_seeds.py`.

@@ -2,42 +2,30 @@
 
 After a shower or a gap, drift can leave a marginal cell too little information for an exclusion,
 and rain can make it blind. `clear` does not wait for such a cell. But a source also keeps a cell
-open, so it is waived only while the newest counts are against a source of the target strength.
+open, so it is waived only while the newest counts do not favor a source of the target strength.
 """
 
 import numpy as np
 
-from gammamesh.engine.arrays import Flags, Point
+from gammamesh.engine.arrays import Flags
 from gammamesh.engine.background.history import Fit
 from gammamesh.engine.background.readings import PAGE_S
-from gammamesh.engine.geometry import Geometry
 from gammamesh.engine.parameters import PARAMETERS
 from gammamesh.engine.state.structures import EngineState
 from gammamesh.engine.verdict.cell_classes import CellClasses
 from gammamesh.engine.verdict.coverage import CellTable
-from gammamesh.engine.verdict.excesses import (
-    EXCESS_PERIOD_S,
-    LOCATION_ERROR,
-    OPEN_NATS,
-    UPPER_NATS,
-    ExcessTest,
-)
+from gammamesh.engine.verdict.excesses import EXCESS_PERIOD_S, LOWER_NATS, ExcessTest
 
 
 class OpenCellTest:
     """`is_withholding`: the counts favor a target source in a cell that `clear` would waive.
 
-    `suspect_point` needs more evidence, because the errors of rain favor a source in some cell
-    for much of a shower. It stays while the counts favor one near it.
+    In rain that takes LOWER_NATS, because its errors favor one in some cell for much of a shower.
     """
 
-    def __init__(
-        self, geometry: Geometry, cells: CellTable, state: EngineState, excesses: ExcessTest
-    ) -> None:
+    def __init__(self, cells: CellTable, state: EngineState, excesses: ExcessTest) -> None:
         self._cells, self._state, self._excesses = cells, state, excesses
-        self._reach_m = LOCATION_ERROR * geometry.spacing_m
         self._was_excluded = self.is_withholding = False
-        self.suspect_point: Point | None = None
 
     def update(self, fit: Fit, classes: CellClasses, *, is_excluded: bool) -> None:
         """Test at each multiple of EXCESS_PERIOD_S, and before a `clear` begins."""
@@ -53,26 +41,19 @@ class OpenCellTest:
         is_due = ages_s > PARAMETERS.slow_deadline_s - EXCESS_PERIOD_S - PAGE_S
         is_standing = self._find_standing_cells() & classes.is_observed
         is_waived = (is_open[is_due].any(axis=0) | is_standing) & ~classes.is_required
-        is_unverified = is_open[ages_s > PARAMETERS.covered_deadline_s].any(axis=0) | is_standing
         # An old baseline has gained drift, so it only continues a test that withholds `clear`.
         max_dry_s = np.inf if self.is_withholding else PARAMETERS.history_s
-        min_nats = np.where(is_waived, OPEN_NATS, UPPER_NATS)
-        if self.suspect_point is not None:
-            min_nats[np.hypot(*(table.points - self.suspect_point).T) < self._reach_m] = 0
-        self.is_withholding, self.suspect_point = False, None
-        if not is_unverified.any():
-            return
-        nats, _ = self._excesses.compare_cells(
-            fit,
-            state.edges_s[:-1][is_due & is_open.any(axis=1)],
-            lambda marginal: table.measure_target_nats(marginal, 0.0),
-            max_dry_s,
-        )
-        nats = np.where(is_unverified, nats.max(axis=0, initial=-np.inf), -np.inf)
-        self.is_withholding = bool((nats[is_waived] > 0).any())
-        if (is_suspect := nats > min_nats).any():
-            x_m, y_m = table.points[np.where(is_suspect, nats, -np.inf).argmax()].tolist()
-            self.suspect_point = x_m, y_m
+        is_wet = fit.get_wetness() > PARAMETERS.dry_field
+        min_nats = LOWER_NATS if is_wet else 0.0
+        self.is_withholding = False
+        if is_waived.any():
+            nats, _ = self._excesses.compare_cells(
+                fit,
+                state.edges_s[:-1][is_due & is_open.any(axis=1)],
+                lambda marginal: table.measure_target_nats(marginal, 0.0),
+                max_dry_s,
+            )
+            self.is_withholding = bool((nats[:, is_waived] > min_nats).any())
 
     def _find_standing_cells(self) -> Flags:
         """Return the cells that have an open onset before the verified time."""

@@ -61,7 +61,7 @@ _PASSING_CAUSES = Cause.RAIN, Cause.OUTAGE
 class Assessment(NamedTuple):
     """`limit_cps` is the weakest strength excluded for all onsets that are due, if there is one.
 
-    At `suspect_point` the counts favor a source, although no test has begun a suspicion or item.
+    `suspect_point` is an excess that none of `items` holds, such as one in rain.
     """
 
     covered_fraction: float = 0.0
@@ -93,7 +93,7 @@ class Verifier:
         self._history = history
         self._baseline_tests = BaselineTests(geometry, field, cells, state, history)
         self._excesses = ExcessTest(geometry, field, cells, state, long_term)
-        self._open_cells = OpenCellTest(geometry, cells, state, self._excesses)
+        self._open_cells = OpenCellTest(cells, state, self._excesses)
         self._is_learned = state.prior[smoother.REFERENCE] > 0
         self._yards = Yards(geometry, state)
         self.classes = CellClasses(geometry, cells, state, history)
@@ -251,21 +251,14 @@ class Verifier:
             and not (classes.is_half_silent or classes.is_lost)
         ):
             cause = Cause.POSSIBLE_SOURCE
+        listed, points = tuple(items[:MAX_ITEM_COUNT]), [(i.x_m, i.y_m) for i in excesses]
         return self.summarize_classes()._replace(
             is_excluded=is_excluded,
             limit_cps=limit_cps if is_limited else None,
             cause=cause,
-            items=tuple(items[:MAX_ITEM_COUNT]),
-            suspect_point=None if is_excluded else self._find_suspect_point(excesses, items),
+            items=listed,
+            suspect_point=next((point for point in points if not find_item(listed, point)), None),
         )
-
-    def _find_suspect_point(
-        self, excesses: list[UnverifiedItem], items: list[UnverifiedItem]
-    ) -> Point | None:
-        """Return an excess or a suspect open cell that none of the listed `items` holds."""
-        points = [*((item.x_m, item.y_m) for item in excesses), self._open_cells.suspect_point]
-        listed = items[:MAX_ITEM_COUNT]
-        return next((point for point in points if point and not find_item(listed, point)), None)
 
     def _release_untested_cells(self) -> None:
         """Release the once-blind cells in which the long-term rates refute a source."""
