@@ -22,7 +22,22 @@ Each was traced:
 | A new id for any standing estimate that jumps by a spacing | Two recorded seeds got second ids from one poor fit. The desk sounds for such a jump anyway, so the limit is 1.75 spacings. |
 | A record is established 45 s after its onset | An onset in an outage made a first estimate of 35 cps, for 3.5, the reference. It is now 45 s after the track was found. |
 | A strength test for every moving track | In rain, a standing source was fitted as moving with 0.2 cps, and got a second id. Within 0.7 spacings of where it stood, a source keeps its id. |
+| A source is settled 45 s after its onset | The first fit of a slow, faint walker spans its drift, so its path passed for a jump. It is now 45 s after it was found. |
+| Any located record becomes the reference | One of 6 to 41 cps led a track from 60 cps to 5. Its bounds must now be within a factor of 4. |
 | Require a path to beat the old source plus a new one, in one joint fit | Not tried. It would keep the first source listed where the last rule above only renames the track. |
+
+## Result
+
+12 fresh `working-port` seeds from 6300100. The new engine also has the other fixes of this round, and lacks the two corrections above the table's last row.
+
+| | 8e54bb63 | New |
+|---|---|---|
+| Threats that share an id, of 94 (95% bounds) | 6 (2.4 to 13%) | 3 (0.7 to 9%) |
+| Sources with an extra id, of 160 | 9 | 10 |
+| Threats that alarm in 90 s and 25 m, of 96 | 87 | 88 |
+| Threats missed | 3 | 4 |
+
+None of these differences is significant, and the aim of 1% is not reached.
 
 ## Still open
 
