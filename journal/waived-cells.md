@@ -30,6 +30,18 @@ drift, so it only continues a test that withholds `clear`.
 Making the cell a suspect whenever it withheld `clear` in dry weather. A ratio just above 0 often falls again, and `clear` then followed a suspicion (`false-clear` 2000137).
 With 4.5 nats that still happened (`false-clear` 1). Only an excess of 7 nats, which needs an exclusion to end, is now a suspect. Below that, the region is `undecided` without a position.
 
+## Measurements
+
+Fresh seeds, from 8e54bb63 to 14402e3a, with the stricter checker on both. That commit still had 0 nats in rain and made open cells suspects, so the last two rows overstate the
+present cost; they were not measured again. A suspect shows a threat within 60 m. The samples are too small to show a change in misses or false `clear`: 0 of 160 bounds that at 1.9%.
+
+| Kind | Seeds | Missed threats; of those not shown | False `clear` | Time `clear` | Decisions a region-hour | Circles without a source, in a region on average; new ones an hour | Time with a suspect that has no source |
+|---|---|---|---|---|---|---|---|
+| `working-port` | 8 from 6230000 | 5 of 64 in both; 4 to 2 | 0 in both | 24% in both | 125 to 128 | 0.06 to 0.12; 1.1 to 1.9 | 0.5 to 4.2% |
+| `dry` | 8 from 6220000 | 3 of 32 in both; 0 | 0 in both | 84% in both | 3.6 to 3.8 | 0 in both | 0 in both |
+| `weather-delay` | 16 from 6200000 | 5 of 64 in both; 0 | 0 in both | 41 to 35% | 2.7 to 3.0 | 0.002 to 0.005; 0.01 | 0.7 to 7.4% |
+| `rain-clear` | 5 from 6210000 | | | 63 to 52% | 1.8 to 2.1 | 0.005 to 0.013; 0.05 in both | 2.3 to 6.9% |
+
 ## Still open
 
 Both seeds above still get `clear` in rain, in tests in which their source has between 0 and 2 nats. A threshold of 0 in rain fixes both, and keeping `clear` withheld from 2 nats
