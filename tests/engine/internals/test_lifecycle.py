@@ -224,7 +224,8 @@ TestReplicatedIncidents.settings = settings(
 )
 
 
-def test_a_past_source_takes_the_id_of_a_neighbors_report_of_the_same_stay():
+@pytest.mark.parametrize("last_s", [2020, 2200])
+def test_a_past_source_takes_the_id_of_a_neighbors_report_of_the_same_stay(last_s):
     replica = ScriptedReplica(build_empty_state(GEOMETRY.slot_count, 3000))
     estimate = build_estimate((430.0, 150.0))._replace(radius_m=30.0)
     for sources in ((convert_to_source(estimate, "2-9", 1960, 2020),), ()):
@@ -232,9 +233,9 @@ def test_a_past_source_takes_the_id_of_a_neighbors_report_of_the_same_stay():
         replica.review()
     replica.state.tracks[0].state, replica.state.tracks[0].ended_s = TrackState.ENDED, 3000
     replica.state.time_s += 700
-    track = replica.add_track(build_estimate((350.0, 170.0)), None, None, 1950, 2200)
+    track = replica.add_track(build_estimate((350.0, 170.0)), None, None, 1950, last_s)
     track.state, track.ended_s = TrackState.ENDED, replica.state.time_s
-    track.citation = CitedReadings(np.arange(3), 1950, np.full((251, 3), 30, np.int32))
+    track.citation = CitedReadings(np.arange(3), 1950, np.full((last_s - 1949, 3), 30, np.int32))
     replica.review()
     alarm = replica.publish(None)
     assert (alarm.reason, alarm.sources[0].incident) == (Reason.PAST_SOURCE, "2-9")

@@ -152,6 +152,9 @@ class IncidentRegistry:
         if not (source and track) or successor.live_track or incident.state is not State.ENDED:
             return False
         is_covered = track.last_s <= self._find_departure_s(incident, source) + SETTLING_S
+        # A listing that was far off, as from a partial backfill, has not located this source.
+        distance_m = math.dist(track.estimate.point, (source.x_m, source.y_m))
+        is_covered &= distance_m < self._geometry.spacing_m
         return successor.id is None and is_covered and self._is_same_stay(incident, source, track)
 
     def yield_to_report(self, incident: Incident) -> None:
