@@ -1,5 +1,6 @@
 """A patrol's reports reach the desk once, with their own time, or stay on the phone."""
 
+import itertools
 import time
 
 import pytest
@@ -17,6 +18,19 @@ def send_note(phone, text):
 
 def list_reports(desk):
     return [item for item in desk.get_json(INCIDENT)["records"] if item["kind"] != "dispatch"]
+
+
+def drop_first_answer(phone, path):
+    """The route stays installed: removing a page's last one releases the requests that it holds."""
+
+    def handle_route(route):
+        if next(request_indexes):
+            return route.continue_()
+        route.fetch()
+        return route.abort()
+
+    request_indexes = itertools.count()
+    phone.route(path, handle_route)
 
 
 def wait_for_unsent_count(phone, count):
@@ -85,7 +99,7 @@ def test_repeated_taps_and_lost_answers_store_each_report_once(desk, phone):
     phone.wait_for_timeout(600)
     on_scene.tap()
     for path in "**/notes?*", "**/attachments?*":
-        phone.route(path, lambda route: (route.fetch(), route.abort()), times=1)
+        drop_first_answer(phone, path)
     send_note(phone, "A red van")
     expect(phone.get_by_label("Note")).to_have_value("")
     for _ in range(2):
