@@ -22,7 +22,7 @@ The product still fails the [restored forms](restored-checks.md) of WT7 to WT12 
 | HW6 | The independent model of gate roads is not available, so only our own roads were tested. |
 | KE1 to KE3 | Weak evidence has no position, and the rate of false `clear` is not shown. KE2 is open in rain: the [rule that fixed it](waived-cells.md) left too little `clear` for an existing test, and was undone. |
 | KE10 | [Some ids are still shared](incident-identity.md). |
-| LI1 | The event stream delivers an alarm only after the backlog. |
+| LI1 | The event stream delivers an alarm only after the backlog. That took 80, 103 and 135 s on three seeds, where 90 s are promised. |
 | KS20 | One seed with two restarts in rain still fails. |
 | OP2, TF1 | A desk of 0.4.0 gets no records from an upgraded one. The upgrade ends all sessions and patrol links. |
 | KS47 | Only the console's retry is fixed. |
