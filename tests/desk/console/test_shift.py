@@ -264,8 +264,10 @@ def test_signing_out_reaches_the_other_desks_tab(paired_screen, origin):
     leaving.get_by_role("button", name="Sign out").click()
     expect(leaving.locator("#sign-in")).to_be_visible()
     if origin == "link-from-dead-desk":
+        # The tab would reload itself once its desk refuses it, and so abort the navigation below.
+        other.goto("about:blank")
         screen.desk.start()
-        other.goto(screen.desk.url)
+        other.goto(screen.desk.url, wait_until="commit")
     expect(other.locator("#sign-in")).to_be_visible()
     peer.publish(build_decision(1, 2, build_alarm_source("1-2", y_m=600.0)))
     expect(viewer.locator("#banner h1")).to_contain_text("Alarm")
