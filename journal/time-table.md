@@ -434,3 +434,10 @@ Each region lost one replica for 35 s, as above. Each column is one run, and the
 - The threat-by-threat difference has no control: two runs without faults on the same counts would also differ, as the 16 earlier alarms suggest.
 
 The three sizes are in [docs/scale.md](../docs/scale.md), and the desk's limits in [desk-at-scale.md](desk-at-scale.md).
+
+## The questions for the storm
+
+The storm of 0.5.0 has no table, and nine regions on one machine lack the busiest of 500 districts, which set the p99. So separate machines must answer, before and after the work on the radio and the engine's CPU:
+
+1. At 10% loss, in rain, with one replica of every region away for 35 s, which phase and which resource make the last alarms last?
+2. How much of that does the work remove, on the same counts, and what does it change without faults?
