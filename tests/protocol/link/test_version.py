@@ -2,9 +2,9 @@
 
 import pytest
 
-from gammamesh.model.address import get_desk_address, get_replica_address
+from gammamesh.model.address import describe_address, get_desk_address, get_replica_address
 from gammamesh.model.config.radio import RadioConfig
-from gammamesh.model.version import PROTOCOL_VERSION
+from gammamesh.model.version import NODE_PROTOCOL_VERSION
 from gammamesh.protocol.codec.frame import (
     HANDSHAKE_HEADER,
     HELLO,
@@ -50,11 +50,30 @@ def test_a_station_of_release_0_4_0_is_refused(address, peer, frame, outdated_na
 
 def test_a_station_of_a_later_version_is_refused_and_is_sent_this_one():
     radio = create_radio(DESK, REPLICA)
-    radio.receive_frame(REPLICA, build_hello(DESK, REPLICA, PROTOCOL_VERSION + 1, size=20), 0)
+    radio.receive_frame(REPLICA, build_hello(DESK, REPLICA, NODE_PROTOCOL_VERSION + 1, size=20), 0)
     (message,) = radio.describe_refusals(0)
-    assert message.endswith(f"uses protocol version {PROTOCOL_VERSION + 1}. Upgrade desk 1.")
+    assert message.endswith(f"uses protocol version {NODE_PROTOCOL_VERSION + 1}. Upgrade desk 1.")
     ((*_, answer),) = radio.take_frames(0)
-    assert HANDSHAKE_HEADER.unpack_from(answer)[2:] == (PROTOCOL_VERSION, 0, 0, HELLO)
+    assert HANDSHAKE_HEADER.unpack_from(answer)[2:] == (NODE_PROTOCOL_VERSION, 0, 0, HELLO)
+
+
+@pytest.mark.parametrize("peer", [DESK, get_replica_address(0, 1), get_replica_address(1, 0)])
+def test_a_node_or_desk_of_release_0_5_0_is_refused(peer):
+    radio = create_radio(REPLICA, peer)
+    radio.receive_frame(peer, build_hello(REPLICA, peer, 2), 0)
+    (message,) = radio.describe_refusals(0)
+    assert f"uses protocol version {NODE_PROTOCOL_VERSION} and refuses" in message
+    assert message.endswith(f"uses protocol version 2. Upgrade {describe_address(peer)}.")
+
+
+@pytest.mark.parametrize(("address", "peer"), [(REPLICA, 7), (7, REPLICA), (7, 8)])
+def test_a_detector_keeps_the_handshake_of_release_0_5_0(address, peer):
+    radio = create_radio(address, peer)
+    radio.send(peer, b"count", Priority.FRESH, 0)
+    ((*_, hello),) = radio.take_frames(0)
+    assert HANDSHAKE_HEADER.unpack_from(hello)[2:] == (2, 0, 0, HELLO)
+    radio.receive_frame(peer, build_hello(address, peer, 2), 1)
+    assert (radio.describe_refusals(1), radio.rejected_frame_count) == ([], 0)
 
 
 def test_a_version_without_the_link_key_is_not_reported():

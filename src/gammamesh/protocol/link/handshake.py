@@ -19,7 +19,7 @@ import math
 from collections.abc import Callable
 
 from gammamesh.model.errors import ProtocolError
-from gammamesh.model.version import PROTOCOL_VERSION, PeerVersionError
+from gammamesh.model.version import PeerVersionError, get_link_version
 from gammamesh.protocol.codec.frame import (
     HANDSHAKE_HEADER,
     HEADER_BYTES,
@@ -92,7 +92,8 @@ class Handshake:
         self.unanswered_count += 1
         self.hello_allowed_at = now + self._retry_interval_s
         self._retry_interval_s = min(self._retry_interval_s * RETRY_GROWTH, MAX_RETRY_INTERVAL_S)
-        header = HANDSHAKE_HEADER.pack(self._peer, self._address, PROTOCOL_VERSION, 0, 0, HELLO)
+        version = get_link_version(self._address, self._peer)
+        header = HANDSHAKE_HEADER.pack(self._peer, self._address, version, 0, 0, HELLO)
         return seal_handshake(self._link_key, header + self._nonce)
 
     def take_welcome(self, counter: int, offer: bytes, now: float) -> bytes:
@@ -106,7 +107,8 @@ class Handshake:
         """Handle a HELLO, or refuse a handshake frame of another protocol version."""
         if not is_authentic_handshake(self._link_key, frame):
             raise ProtocolError(f"handshake frame from {self._peer} is not authentic")
-        if (version := HANDSHAKE_HEADER.unpack_from(frame)[2]) != PROTOCOL_VERSION:
+        version = HANDSHAKE_HEADER.unpack_from(frame)[2]
+        if version != get_link_version(self._address, self._peer):
             raise PeerVersionError(version or None)
         if kind != HELLO or len(peer_nonce := frame[HEADER_BYTES:-TAG_BYTES]) != NONCE_BYTES:
             raise ProtocolError(f"handshake frame from {self._peer} is not a HELLO")

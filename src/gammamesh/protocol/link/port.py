@@ -11,7 +11,7 @@ from gammamesh.model.address import describe_address, is_desk, is_detector, spli
 from gammamesh.model.config.radio import RadioConfig
 from gammamesh.model.errors import ProtocolError
 from gammamesh.model.plan import LinkKeys
-from gammamesh.model.version import PeerVersionError, describe_version_mismatch
+from gammamesh.model.version import PeerVersionError, describe_version_mismatch, get_link_version
 from gammamesh.protocol.codec.frame import (
     ADDRESSES,
     BROADCAST_ADDRESS,
@@ -291,7 +291,10 @@ class Radio:
         """Return a message for each peer that has no session because of its protocol version."""
         return [
             describe_version_mismatch(
-                describe_address(peer), version, describe_address(self.address)
+                describe_address(peer),
+                version,
+                describe_address(self.address),
+                get_link_version(self.address, peer),
             )
             for peer, (version, _) in sorted(self._refusals.items())
             if self.is_refused(peer, now)
