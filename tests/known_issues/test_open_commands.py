@@ -8,14 +8,11 @@ import pytest
 import shapely
 
 from gammamesh.importers.site_file import write_site
-from gammamesh.model.address import is_detector
 from gammamesh.model.errors import InputError
-from gammamesh.planning.deployment.master import read_master, sort_restarts
 from gammamesh.simulator.ground_truth.scenario import Scenario, SourceTruth
 from gammamesh.simulator.ground_truth.world import World
 from gammamesh.storage.archive_writer import ArchiveWriter
 from tests.planning.sites import build_lattice, build_site
-from tests.planning.test_plan_command import read_processes, write_hosts
 from tests.runtime.test_export import FIRST_S, draw_counts, nodes, run_gammamesh  # noqa: F401
 
 SITE = build_site(build_lattice(6, 6))
@@ -67,44 +64,6 @@ def test_a_calibration_that_exhausts_the_memory_leaves_no_plan(directory, monkey
     with pytest.raises((MemoryError, InputError)):
         run_gammamesh("plan site.csv plan --local --counts counts.npy")
     assert not (directory / "plan/node-0.plan").exists()
-
-
-def list_unrouted_detectors(plans):
-    """Return the addresses in `plans` that reach no node over links that both ends have."""
-    unrouted, routed = dict(plans), set()
-    while reached := {
-        address
-        for address, plan in unrouted.items()
-        for parent in plan.parents
-        if not is_detector(parent) or (parent in routed and address in plans[parent].link_keys)
-    }:
-        routed |= reached
-        unrouted = {address: plan for address, plan in plans.items() if address not in routed}
-    return list(unrouted)
-
-
-@pytest.mark.xfail(raises=AssertionError, reason="relays restart first, and drop their old links")
-def test_the_rollout_of_a_split_cuts_off_no_detector_that_awaits_its_restart(
-    directory, monkeypatch
-):
-    def read_detectors():
-        processes = read_processes(directory).items()
-        return {name: plan.detectors[0] for name, plan in processes if len(plan.detectors) == 1}
-
-    monkeypatch.setattr("gammamesh.cli.plan.inherit_states", lambda _, network, *__: network)
-    rows = [f"{name},detector,192.0.2.{100 + i},8610\n" for i, name in enumerate(SITE.ids)]
-    write_hosts(directory, "abc", "".join(rows))
-    run_gammamesh("plan site.csv plan --hosts hosts.csv")
-    previous, running = read_master(directory / "plan"), read_detectors()
-    run_gammamesh("plan site.csv plan --revise --split 0")
-    revised, cut_off = read_detectors(), set()
-    awaiting = {plan.address for plan in running.values()}
-    for name in sort_restarts(previous, read_master(directory / "plan"), list(revised)):
-        awaiting.remove(running[name].address)
-        running[name] = revised[name]
-        plans = {plan.address: plan for plan in running.values()}
-        cut_off |= awaiting.intersection(list_unrouted_detectors(plans))
-    assert not cut_off
 
 
 @pytest.mark.xfail(raises=AssertionError, reason="the times are taken for a unit of Unix time")

@@ -7,6 +7,7 @@ from msgspec import Struct, structs
 from gammamesh.importers.hosts_file import Host
 from gammamesh.model.address import get_replica_address, is_desk, is_detector
 from gammamesh.model.errors import InputError
+from gammamesh.planning.deployment.detector_order import order_detector_restarts
 from gammamesh.planning.deployment.exercise import has_simulated_detectors
 from gammamesh.planning.deployment.placement import place_stations, replace_keys
 from gammamesh.planning.deployment.plan_files import (
@@ -17,7 +18,7 @@ from gammamesh.planning.deployment.plan_files import (
     write_plans,
     write_record,
 )
-from gammamesh.planning.deployment.processes import Placement, build_deployment
+from gammamesh.planning.deployment.processes import Deployment, Placement, build_deployment
 from gammamesh.planning.deployment.restarts import Restarts, record_restarts
 from gammamesh.planning.deployment.retired_links import Revision, list_retired_links
 from gammamesh.planning.deployment.survey import write_survey
@@ -36,6 +37,15 @@ class MasterPlan(Struct, frozen=True):
     def is_exercise(self) -> bool:
         return self.network.config.desk.exercise or has_simulated_detectors(
             self.hosts, self.placement.detector_names
+        )
+
+    def build_deployment(self) -> Deployment:
+        endpoints = {host.name: (host.host, host.udp_port) for host in self.hosts}
+        return build_deployment(
+            self.network,
+            self.placement,
+            lambda name, _: endpoints[name],
+            is_exercise=self.is_exercise,
         )
 
 
@@ -65,7 +75,13 @@ def sort_restarts(previous: MasterPlan, master: MasterPlan, names: list[str]) ->
             0 if is_desk(address) else 3 if is_detector(address) else 1 if is_successor else 2
         )
         priorities[name] = min(priority, priorities.get(name, priority))
-    return sorted(names, key=priorities.__getitem__)
+    indexes: dict[str, int] = {}
+    if any(host.role == "detector" for host in master.hosts):
+        relinked_names = order_detector_restarts(
+            previous.build_deployment(), master.build_deployment()
+        )
+        indexes = {name: index for index, name in enumerate(relinked_names)}
+    return sorted(names, key=lambda name: (priorities[name], indexes.get(name, -1)))
 
 
 def list_relinked_regions(previous: MasterPlan, master: MasterPlan) -> list[int]:
@@ -110,13 +126,7 @@ def write_plan_directory(
     interruption a revision completes the other files and lists the same restarts.
     """
     hosts = {host.name: host for host in master.hosts}
-    deployment = build_deployment(
-        master.network,
-        master.placement,
-        lambda name, _: (hosts[name].host, hosts[name].udp_port),
-        is_exercise=master.is_exercise,
-    )
-    plans, restarts = list_changed_plans(directory, deployment), Restarts()
+    plans, restarts = list_changed_plans(directory, master.build_deployment()), Restarts()
     current_names = dict.fromkeys(master.placement.list_process_names().values())
     removed_names = sorted({path.stem for path in directory.glob("*.plan")} - current_names.keys())
     if previous is not None:

@@ -1,8 +1,8 @@
-"""The links between nodes and the earlier addresses of moved or resized detectors.
+"""The links between nodes and the earlier addresses of moved, resized or split-off detectors.
 
-Nodes restart before detectors. Without these links, a region whose nodes link only to moved
-detectors would get no reading in between. Each doubles a link to the same device, which uses one
-address at a time, so none adds to a node's load.
+Nodes restart before detectors. Without these links, a region whose nodes link only to such
+detectors would get no reading in between. A device uses one address at a time, and used each of
+these links before, so none adds to a node's load.
 """
 
 from typing import NamedTuple
@@ -27,28 +27,37 @@ class Revision(NamedTuple):
             if peer < 0
         }
 
+    def list_addresses(self) -> dict[str, int]:
+        """Return the address by detector id."""
+        return {
+            spec.id: spec.index
+            for layout in self.network.layouts
+            for spec in list_active_specs(layout)
+        }
+
 
 def list_retired_links(
     old: Revision, new: Revision, replaced_names: set[str]
 ) -> dict[int, tuple[RetiredLink, ...]]:
-    """Return the links by node address. Each ends once either device is replaced or unlinked."""
-    old_addresses = old.list_node_links()
+    """Return the links by node address. Each ends once either device is replaced or retired."""
+    old_addresses, addresses = old.list_addresses(), new.list_addresses()
+    candidates = {
+        (node, link.detector_id): link
+        for node, retired_links in old.network.retired_links.items()
+        for link in retired_links
+    }
+    for (node, detector_id), address in old.list_node_links().items():
+        if addresses.get(detector_id) != address:
+            key = old.network.derive_key(node, address)
+            candidates[node, detector_id] = RetiredLink(detector_id, address, key)
     links: dict[int, tuple[RetiredLink, ...]] = {}
-    for (node, detector_id), address in new.list_node_links().items():
-        old_address, name = old_addresses.get((node, detector_id)), new.detector_names[address]
+    for (node, detector_id), link in candidates.items():
+        name = old.detector_names[old_addresses[detector_id]]
         if (
-            old_address is None
-            or name in replaced_names
-            or name != old.detector_names[old_address]
-            or old.network.key_generations.get(node) != new.network.key_generations.get(node)
+            detector_id in addresses
+            and name not in replaced_names
+            and name == new.detector_names[addresses[detector_id]]
+            and old.network.key_generations.get(node) == new.network.key_generations.get(node)
         ):
-            continue
-        earlier = old.network.retired_links.get(node, ())
-        kept = [link for link in earlier if link.detector_id == detector_id]
-        if old_address != address:
-            kept = [
-                RetiredLink(detector_id, old_address, old.network.derive_key(node, old_address))
-            ]
-        if kept:
-            links[node] = (*links.get(node, ()), *kept)
+            links[node] = (*links.get(node, ()), link)
     return links
