@@ -4,6 +4,7 @@ import asyncio
 import random
 import re
 import time
+from collections.abc import AsyncIterator
 from contextlib import suppress
 
 import httpx
@@ -24,7 +25,7 @@ def format_request(token: str, path: str, connection: str = "close") -> bytes:
     return f"GET {path} HTTP/1.1\r\n{headers}\r\n\r\n".encode()
 
 
-async def follow_stream(contact: DeskContact, delays_ms: list[float]) -> None:
+async def read_events(contact: DeskContact) -> AsyncIterator[bytes]:
     port = httpx.URL(contact.url).port
     reader, writer = await asyncio.open_connection(LOOPBACK, port, limit=2**26)
     writer.write(format_request(contact.viewer_token, "/api/events?start=now"))
@@ -35,11 +36,16 @@ async def follow_stream(contact: DeskContact, delays_ms: list[float]) -> None:
         while size := int(await reader.readline(), 16):
             *events, buffer = (buffer + (await reader.readexactly(size + 2))[:-2]).split(b"\n\n")
             for event in events:
-                if b"event: decision" in event:
-                    received_at = re.search(rb'"received_at":([0-9.]+)', event[-80:])[1]
-                    delays_ms.append(1000 * (time.time() - float(received_at)))
+                yield event
     finally:
         writer.close()
+
+
+async def follow_stream(contact: DeskContact, delays_ms: list[float]) -> None:
+    async for event in read_events(contact):
+        if b"event: decision" in event:
+            received_at = re.search(rb'"received_at":([0-9.]+)', event[-80:])[1]
+            delays_ms.append(1000 * (time.time() - float(received_at)))
 
 
 class IncidentUpdate(msgspec.Struct):
