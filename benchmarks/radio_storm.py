@@ -24,6 +24,7 @@ from gammamesh.protocol.codec.frame import MESSAGE
 from gammamesh.protocol.link import port
 from gammamesh.protocol.link.queue import UNNUMBERED, Item, SendQueue
 from gammamesh.region import messages
+from gammamesh.region.scoring.scorer import Scorer
 
 KIND_NAMES = {value: name.lower() for name, value in vars(messages).items() if type(value) is bytes}
 ROLES = ("leader", "follower", "victim")
@@ -131,7 +132,16 @@ def measure_phase(storm: Storm, phase: str, duration_s: int) -> Rates:
     return rates
 
 
-def run_trial(spec: StormSpec, duration_s: int, seed: int) -> tuple[Rates, Samples]:
+def disable_engine() -> None:
+    for name in ("add_halo_readings", "follow_readings", "take_over", "catch_up", "score"):
+        setattr(Scorer, name, lambda *_: [])
+
+
+def run_trial(
+    spec: StormSpec, duration_s: int, has_engine: bool, seed: int
+) -> tuple[Rates, Samples]:
+    if not has_engine:
+        disable_engine()
     storm = Storm(spec, seed)
     rates = measure_phase(storm, "away", FAULT_END_S - FAULT_START_S)
     rates |= measure_phase(storm, "back", duration_s)
@@ -163,13 +173,14 @@ def run_benchmark(
     fault: bool = True,
     empty_disks: bool = False,
     spread_nodes: bool = False,
+    engine: Annotated[bool, typer.Option(help="Without it: faster, and no decisions.")] = True,
     duration_s: Annotated[int, typer.Option(help="After the nodes' return.")] = 150,
     workers: int | None = None,
 ) -> None:
     first_seed = random.randrange(10**9) if first_seed is None else first_seed
     spec = StormSpec(detectors, loss, rain, traffic, fault, empty_disks, spread_nodes)
     seeds = range(first_seed, first_seed + trials)
-    results = list(map_seeds(partial(run_trial, spec, duration_s), seeds, workers))
+    results = list(map_seeds(partial(run_trial, spec, duration_s, engine), seeds, workers))
     print_rates([rates for rates, _ in results])
     print_table(f"Seeds from {first_seed}", [samples for _, samples in results])
 
