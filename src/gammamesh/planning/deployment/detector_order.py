@@ -91,7 +91,7 @@ def _list_detectors(deployment: Deployment) -> dict[str, DetectorPlan]:
 
 
 def order_detector_restarts(previous: Deployment, deployment: Deployment) -> list[str]:
-    """Return the detectors whose links change, in order. Any other restart changes no route."""
+    """Return the detectors of each region in which a running one's links change, in order."""
     old, new = _list_detectors(previous), _list_detectors(deployment)
     old = {name: plan for name, plan in old.items() if name in new}
     node_keys = {
@@ -107,7 +107,8 @@ def order_detector_restarts(previous: Deployment, deployment: Deployment) -> lis
         groups[regions[plan.region]].append(name)
     ordered_names: list[str] = []
     for names in groups.values():
-        if relinked := [n for n in names if n not in old or old[n].link_keys != new[n].link_keys]:
+        relinked = [n for n in names if n not in old or old[n].link_keys != new[n].link_keys]
+        if old.keys() & relinked:
             rollout = _Rollout(
                 {name: old[name] for name in names if name in old},
                 {name: new[name] for name in names},
