@@ -1,17 +1,12 @@
 """Wrong results of `coverage`, `replay`, `export` and `plan`."""
 
-import json
-import math
-
 import numpy as np
 import pytest
-import shapely
 
 from gammamesh.importers.site_file import write_site
 from gammamesh.model.errors import InputError
 from gammamesh.simulator.ground_truth.scenario import Scenario, SourceTruth
 from gammamesh.simulator.ground_truth.world import World
-from gammamesh.storage.archive_writer import ArchiveWriter
 from tests.planning.sites import build_lattice, build_site
 from tests.runtime.test_export import FIRST_S, draw_counts, nodes, run_gammamesh  # noqa: F401
 
@@ -25,33 +20,12 @@ def directory(tmp_path, monkeypatch):
     return tmp_path
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="only the regions' rectangles are surveyed")
-def test_coverage_counts_all_declared_land(directory):
-    pier = shapely.box(-20, -20, 780, 780)
-    feature = {"type": "Feature", "properties": {"kind": "pier"}}
-    text = json.dumps(feature | {"geometry": pier.__geo_interface__})
-    (directory / "outlines.geojson").write_text(text)
-    report = json.loads(
-        run_gammamesh("coverage site.csv --outlines outlines.geojson --json").stdout
-    )
-    assert report["land_m2"] + report["excluded_m2"] > 0.9 * pier.area
-
-
 @pytest.mark.xfail(raises=AssertionError, reason="only `plan` scores the calibration's counts")
 def test_replay_names_a_source_that_came_and_left_in_the_calibration(directory):
     source = SourceTruth(x_m=100, y_m=130, strength_cps=30, start_s=600, end_s=1200)
     np.save(directory / "counts.npy", World(SITE, Scenario(sources=(source,))).draw_counts(0, 1900))
     summary = run_gammamesh("replay site.csv counts.npy --calibration-s 1800").stderr
     assert "source" in summary.lower()
-
-
-@pytest.mark.xfail(raises=AssertionError, reason="`export` has no message for expired segments")
-def test_export_names_expired_counts(nodes):  # noqa: F811
-    nodes.append_counts(FIRST_S, draw_counts(200))
-    for database in nodes.databases.values():
-        for region in nodes.histories:
-            ArchiveWriter(database.file.writer, region).expire_segments(130, math.inf)
-    assert "expire" in run_gammamesh(f"export night --nodes . --from {FIRST_S}").output
 
 
 @pytest.mark.xfail(raises=AssertionError, reason="`plan` writes its files before it calibrates")

@@ -13,12 +13,6 @@ from tests.runtime.test_drivers import clock, take_counts  # noqa: F401
 from tests.runtime.test_stream_conversion import convert, draw_counts, sum_window
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="a random number looks like a line of one pulse")
-def test_an_open_gammas_random_numbers_are_no_counts():
-    chunks = [b"662;" * 30 + b"\r\n", b"123;\r\n"] * 10
-    assert set(take_counts(drivers.parse_open_gamma(chunks, None), 20)) <= {30, NO_READING}
-
-
 @pytest.mark.xfail(raises=AssertionError, reason="two polls are taken to be 1 s of counts apart")
 def test_a_radiacode_that_is_polled_at_its_update_gives_whole_seconds(clock):  # noqa: F811
     """The device counts 30 cps, and updates its spectrum every 0.5 s. Polls vary by 4 ms."""

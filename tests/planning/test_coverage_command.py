@@ -115,6 +115,17 @@ def test_water_between_islands_is_not_blind(tmp_path):
     assert run_coverage("--outlines land.geojson")["fractions"]["blind"] > 0.3
 
 
+def test_declared_land_outside_every_region_is_blind(tmp_path):
+    write_site(tmp_path / "site.csv", build_site(build_lattice(6, 6)))
+    pier, basin = ("pier", (-20, -20, 780, 780)), ("water", (380, 380, 780, 780))
+    for outlines, land_m2 in ([pier], 800**2), ([pier, basin], 800**2 - 400**2):
+        write_outlines(tmp_path / "land.geojson", *outlines)
+        report = run_coverage("--outlines land.geojson")
+        assert report["land_m2"] == pytest.approx(land_m2, rel=0.01)
+        assert report["fractions"]["blind"] == pytest.approx(1 - 235**2 / land_m2, abs=0.03)
+        assert 0 <= report["excluded_m2"] < 0.01 * land_m2
+
+
 def test_enclosed_gap_is_blind_unless_it_is_outlined_as_water(tmp_path):
     lattice = build_lattice(18, 18, 30.0)
     write_site(tmp_path / "site.csv", build_site(lattice[np.abs(lattice - 255).max(axis=1) > 180]))

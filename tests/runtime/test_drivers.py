@@ -138,6 +138,11 @@ def test_open_gamma_events_give_counts_and_bins():
     assert (count, type(count)) == (2, int)
 
 
+def test_an_open_gammas_random_numbers_are_no_counts():
+    chunks = [b"662;" * 30 + b"\r\n", b"123;\r\n"] * 10
+    assert set(take_counts(drivers.parse_open_gamma(chunks, None), 20)) <= {30, NO_READING}
+
+
 def test_open_gamma_histograms_are_subtracted():
     lines = [b"0;" * 662 + b"%d;" % total + b"0;" * 3433 + b"\r\n" for total in (50, 57, 2, 5)]
     counts = take_counts(drivers.parse_open_gamma(lines, (0, 1)), 9)

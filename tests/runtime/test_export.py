@@ -301,6 +301,16 @@ def test_a_longer_log_that_a_resume_lost_is_left_out(nodes, tmp_path):
     assert np.array_equal(read_export(tmp_path / "lost")[2], counts)
 
 
+def test_an_export_names_counts_that_every_copy_has_expired(nodes):
+    nodes.append_counts(FIRST_S, draw_counts(400))
+    for index, database in enumerate(nodes.databases.values()):
+        assert "expire" not in run_gammamesh(f"export {index} --nodes . --from {FIRST_S}").output
+        for region in nodes.histories:
+            ArchiveWriter(database.file.writer, region).expire_segments(130, math.inf)
+    assert "expired counts" in run_gammamesh(f"export all --nodes . --from {FIRST_S}").output
+    assert "expire" not in run_gammamesh(f"export late --nodes . --from {FIRST_S + 350}").output
+
+
 def test_an_older_copy_supplies_what_the_newest_has_expired(nodes, tmp_path):
     counts = draw_counts(200)
     nodes.append_counts(FIRST_S, counts[:150])

@@ -134,6 +134,7 @@ def run_command(
             for peak in peaks
         ],
         "land_m2": round(land_m2),
+        "unwatched_m2": round(survey.unwatched_m2),
         "excluded_m2": round(survey.measure_excluded_area()),
         "unreachable_ids": list_unreachable_ids(site, layouts),
         "suggestions": records,
@@ -234,6 +235,8 @@ def _format_report(report: dict[str, Any], peaks: Sequence[CalibrationPeak]) -> 
             f"{target['cs137_activity_bq'] / 1e6:.3g} MBq of bare Cs-137"
         )
     lines += describe_calibration_peaks(peaks)
+    if report["unwatched_m2"]:
+        lines.append(f"Land outside every region, so blind: {report['unwatched_m2'] / 1e6:.3g} km2")
     if report["excluded_m2"]:
         lines.append(
             f"Water or beyond the detectors, so not counted: {report['excluded_m2'] / 1e6:.3g} km2"

@@ -78,6 +78,10 @@ def run_command(
                 "Regions with a gap in every archive found; add another of their nodes",
                 list(map(str, reader.list_incomplete_regions())),
             ),
+            *format_names(
+                "Regions with expired counts, which replay as an outage; pass a later --from",
+                list(map(str, reader.list_expired_regions(first_s))),
+            ),
         ):
             typer.echo(line, err=True)
     _print_summary(output_directory, summary)

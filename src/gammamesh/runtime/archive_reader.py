@@ -116,6 +116,14 @@ class ArchiveReader:
             if stores and all(store.get_gaps().log_indexes for store in stores)
         ]
 
+    def list_expired_regions(self, first_s: int) -> list[int]:
+        """Return the regions of which every copy has expired some counts from `first_s` on."""
+        return [
+            region
+            for region, stores in self.stores.items()
+            if stores and all(has_expired_since(store, first_s) for store in stores)
+        ]
+
     def _read_counts(
         self, first_s: int, last_s: int, time_mapping: TimeMapping
     ) -> NDArray[np.int32]:

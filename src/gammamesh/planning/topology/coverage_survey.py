@@ -72,11 +72,13 @@ class CoverageSurvey:
             land.find_land(_list_cells(coverage)).reshape(coverage.classes.shape)
             for coverage in self.maps
         ]
+        self.unwatched_m2 = land.measure_land_outside([layout.bounds_m for layout in layouts])
 
     def measure_areas(self) -> dict[CellClass, float]:
-        """Return each class's square meters of land."""
+        """Return each class's square meters of land. Land outside every region is blind."""
         return {
-            key: sum(
+            key: self.unwatched_m2 * (key == CellClass.BLIND)
+            + sum(
                 self._measure_land_area(region, coverage.classes == key)
                 for region, coverage in enumerate(self.maps)
             )
@@ -115,7 +117,7 @@ class CoverageSurvey:
     def measure_excluded_area(self) -> float:
         """Return the square meters of the regions' rectangles that are not land."""
         total_m2 = sum(_measure_area(layout.bounds_m) for layout in self.layouts)
-        return total_m2 - sum(self.measure_areas().values())
+        return total_m2 + self.unwatched_m2 - sum(self.measure_areas().values())
 
     def add_detectors(self, count: int) -> list[Suggestion]:
         """Add up to `count` detectors, each where it gains most given those before it."""

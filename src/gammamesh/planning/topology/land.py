@@ -8,7 +8,9 @@ import numpy as np
 import shapely
 from numpy.typing import NDArray
 from scipy.spatial import Delaunay, KDTree
+from shapely.geometry.base import BaseGeometry
 
+from gammamesh.model.site import Bounds
 from gammamesh.planning.topology.geometry import Points, label_graph, measure_spacings
 
 MARGIN_SPACINGS = 0.75
@@ -52,6 +54,16 @@ class LandMask:
             is_inside = shapely.contains_xy(area.polygon, points[:, 0], points[:, 1])
             is_land[is_inside] = is_inferred[is_inside] if area.is_land is None else area.is_land
         return is_land
+
+    def measure_land_outside(self, rectangles: Sequence[Bounds]) -> float:
+        """Return the square meters of declared land that lie in none of `rectangles`."""
+        land: BaseGeometry = shapely.Polygon()
+        for area in self._areas:
+            polygon = shapely.make_valid(area.polygon)
+            land = land.union(polygon) if area.is_land else land.difference(polygon)
+        return float(
+            land.difference(shapely.union_all(shapely.box(*np.transpose(rectangles)))).area
+        )
 
     @cached_property
     def _triangles(self) -> tuple[Delaunay, Flags]:

@@ -35,6 +35,7 @@ GMC_RECORD_GAP_S = 0.1
 OPEN_GAMMA_CHANNEL_COUNT = 4096
 OPEN_GAMMA_LINE_BYTES = 1 << 18
 OPEN_GAMMA_LINE = re.compile(rb"(?:\d{1,10};)+")
+OPEN_GAMMA_RANDOM_BYTE = re.compile(rb"(?:1?\d?\d|2[0-4]\d|25[0-5]);")
 BLUETOOTH_ADDRESS = re.compile(r"(?:[0-9A-Fa-f]{2}:){5}[0-9A-Fa-f]{2}")
 
 Total = TypeVar("Total")
@@ -145,11 +146,14 @@ def parse_open_gamma(chunks: Iterable[bytes], coefficients: Calibration) -> Iter
     """Parse a line a second: the channel of each pulse, or the running total of each channel.
 
     A second without a pulse has no line, and so no reading. Lines of text answer commands.
+    The device's random numbers look like a lone pulse below channel 256, so neither is a reading.
     """
     previous: FloatArray | None = None
     for lines in split_lines(chunks, OPEN_GAMMA_LINE_BYTES):
         counts = []
         for line in lines:
+            if OPEN_GAMMA_RANDOM_BYTE.fullmatch(line):
+                continue
             is_valid = OPEN_GAMMA_LINE.fullmatch(line)
             values = np.array(line[:-1].split(b";") if is_valid else [], np.float64)
             count, total = NO_READING, None
