@@ -81,19 +81,11 @@ def test_a_source_whose_container_hides_its_fringe_is_no_detector_fault(seed):
 
 
 @pytest.mark.parametrize("seed", range(4))
-def test_a_hot_detector_without_a_fringe_returns_to_clear(seed):
-    site = SyntheticSite(2700, seed)
-    site.rates[ONSET_S:, 44] += 20
-    _, decisions = site.replay()
-    assert get_standing_decision(decisions, ONSET_S + 1500).verdict is Verdict.CLEAR
-    assert decisions[-1].verdict is Verdict.CLEAR
-
-
-@pytest.mark.parametrize("seed", range(4))
-def test_a_doubled_detector_without_a_fringe_is_located_until_it_recovers(seed):
-    """A source of 4 cps in a garage has the same counts."""
+@pytest.mark.parametrize("step_cps", [20, 40])
+def test_a_hot_detector_without_a_fringe_is_located_until_it_recovers(step_cps, seed):
+    """A source of 2 or 4 cps in a garage has the same counts."""
     site, end_s = SyntheticSite(3000, seed), START_S + 2700
-    site.rates[ONSET_S:end_s, 44] += 40
+    site.rates[ONSET_S:end_s, 44] += step_cps
     counts = site.draw_counts()
     monitor = site.create_monitor(counts)
     monitor.add_counts(START_S, counts[START_S:])

@@ -76,13 +76,14 @@ def test_the_neighbors_of_a_quarantined_detector_end_its_suspicion():
     suspect = find_first_suspicion(decisions)
     assert math.dist(suspect.suspect_m, site.points[44]) < 30
     assert (monitor.get_health().quarantined_slots, list_incidents(decisions)) == ((44,), [])
-    assert decisions[-1].verdict is Verdict.CLEAR
+    assert (decisions[-1].reason, decisions[-1].suspect_m) == (Reason.UNVERIFIED, None)
 
 
-def test_the_suspicion_of_a_doubled_detector_lasts_until_it_is_accepted():
-    """A source of 10 cps in a garage has the same counts."""
+@pytest.mark.parametrize("step_cps", [20, 100])
+def test_the_circle_of_a_high_detector_lasts_until_it_is_accepted(step_cps):
+    """A source of 2 or 10 cps in a garage has the same counts."""
     site = SyntheticSite(1100)
-    site.rates[ONSET_S:, 44] += 100
+    site.rates[ONSET_S:, 44] += step_cps
     counts = site.draw_counts()
     monitor = site.create_monitor(counts)
     monitor.add_counts(START_S, counts[START_S:])
