@@ -43,7 +43,7 @@ It applies only while the corroboration threshold at the deadline is at most 3.4
 | Let the ring exclude a thousandth of the target near high pairs | The earlier trial: no `clear` on 20 sites. But an open cell can be demoted to blind, and it outlasts the fault. |
 | An unverified item, derived from the quarantines (chosen) | It needs no new state, and ends with the fault or an acceptance. |
 | That item for every high detector | A source in a garage is never `clear`. Three times as many faults then hold a region `undecided`. |
-| That item for a lone mast only if it has doubled (chosen) | See below. A smaller step stays an open issue, in `tests/known_issues/test_open_walls.py`. |
+| That item for a lone mast only if it has doubled (chosen at first) | See below. It left `clear` over smaller steps, so [every high detector now has the item](bug-small-step-behind-walls-is-clear.md). |
 
 ## Cost
 

@@ -80,15 +80,22 @@ def test_two_adjacent_detectors_with_similar_steps_are_located_and_never_clear(s
     assert_located_and_never_clear(decisions, site.points[slots].mean(axis=0))
 
 
-@pytest.mark.parametrize("was_bursting", [False, True])
-def test_a_source_that_one_detector_sees_is_located_and_never_clear(was_bursting):
+@pytest.mark.parametrize(("strength_cps", "was_bursting"), [(20, False), (20, True), (2, True)])
+def test_a_source_that_one_detector_sees_is_located_and_never_clear(strength_cps, was_bursting):
     site, onset_s = SyntheticSite(1200), ONSET_S + 200
     for time_s in range(START_S + 30, onset_s, 40) if was_bursting else ():
         site.rates[time_s : time_s + 3, SLOT] += 100
-    point = add_walled_source(site, 20, 1, transmission=0.0, span_s=(onset_s, None))
+    point = add_walled_source(site, strength_cps, 1, transmission=0.0, span_s=(onset_s, None))
     decisions = site.replay()[1]
     assert list_incidents(decisions) == []
     assert_located_and_never_clear(decisions, point, onset_s + 180)
+
+
+@pytest.mark.parametrize(("strength_cps", "visible_count"), [(2, 1), (0.7, 1), (1, 2), (2, 2)])
+def test_a_source_that_doubles_no_detector_is_located_and_never_clear(strength_cps, visible_count):
+    site = SyntheticSite(1500)
+    point = add_walled_source(site, strength_cps, visible_count, transmission=0.0)
+    assert_located_and_never_clear(site.replay()[1], point)
 
 
 def test_the_acceptance_of_a_later_incident_nearby_does_not_end_that_circle():

@@ -43,6 +43,8 @@ RESIDUAL_STEP_FRACTION = 1 / 3
 """[tuned] A detector that keeps more of its upward step has not recovered."""
 STEADY_QUANTILE = 0.25
 """[physics] A step raises this quantile of a page's counts, and bursts do not."""
+MIN_BURST_COUNT = 6
+"""[spec] Poisson counts have this many outliers of NORMAL_SIGMAS in CHECKED_S once in 10^6."""
 SOURCE_LEVEL_FRACTION = 0.5
 """[physics] A known source that adds more than this to a level can make a counter misreport."""
 LOW_START_FRACTION = (1 + MIN_RATE_FRACTION) / 2
@@ -294,9 +296,13 @@ class Quarantines:
             rows = slice(2, 4) if quarantine.fault is DetectorFault.OVERLOADED else slice(2)
             rate_cps, variance = predictions[rows, slot].tolist()
             total, page_s = self._page_sums[:, slot].tolist()
-            if (counts := own_counts.get(slot)) is not None:
+            if slot in own_counts:
+                counts, checked_counts = own_counts[slot]
                 total, page_s = float(counts.sum()), len(counts)
-                _update_step(quarantine, counts, rate_cps)
+                if _has_only_bursts(checked_counts, rate_cps):
+                    quarantine.step_cps = 0.0
+                    self._misreporting.add(slot)
+                _update_step(quarantine, counts, rate_cps, variance)
             page = total - page_s * rate_cps, page_s
             recovery = quarantine.normal_excess + page[0], quarantine.normal_s + page_s
             source_cps = predictions.item(0, slot) - predictions.item(2, slot)
@@ -322,24 +328,42 @@ class Quarantines:
             if quarantine.normal_s >= _compute_hold_s(quarantine):
                 quarantine.end_s = fit.end_s
 
-    def _select_own_counts(self, slots: list[int], dispersion: float) -> dict[int, Counts]:
-        """Return the newest page of each of `slots`, without the seconds of passing sources."""
+    def _select_own_counts(self, slots: list[int], dispersion: float) -> dict[int, list[Counts]]:
+        """Return the newest PAGE_S and CHECKED_S of `slots`, less the seconds of passages."""
         if not slots:
             return {}
         peaks = find_peaks(self._geometry, self._checked_counts, dispersion)
         counts = mask_passages(self._geometry, self._checked_counts, peaks)
-        return {slot: select_settled_counts(counts, peaks, slot, PAGE_S) for slot in slots}
+        return {
+            slot: [select_settled_counts(counts, peaks, slot, s) for s in (PAGE_S, CHECKED_S)]
+            for slot in slots
+        }
 
 
-def _update_step(quarantine: Quarantine, counts: Counts, rate_cps: float) -> None:
-    """Update `quarantine.step_cps` where its `counts` begin or cease to be steadily doubled.
+def _has_only_bursts(counts: Counts, rate_cps: float) -> bool:
+    """Return whether outliers make up most of the excess of `counts` [seconds] over `rate_cps`.
+
+    Bursts that are too small to stand out singly can pass for a step. A source has no outliers.
+    """
+    if len(counts) < 2 * PAGE_S:
+        return False
+    median = float(np.median(counts))
+    bursts = counts[counts > median + NORMAL_SIGMAS * math.sqrt(median + 1)] - median
+    excess = counts.sum() - rate_cps * len(counts)
+    return bool(len(bursts) >= MIN_BURST_COUNT and 2 * bursts.sum() > excess)
+
+
+def _update_step(quarantine: Quarantine, counts: Counts, rate_cps: float, variance: float) -> None:
+    """Update `quarantine.step_cps` where its `counts` begin or cease to be steadily high.
 
     A source may have stopped beside the detector, and no other test reads these counts.
+    `variance` is that of the predicted `rate_cps`.
     """
     if len(counts) < PAGE_S / 2 or rate_cps <= 0:
         return
     excess_cps, error_cps = float(counts.mean()) - rate_cps, math.sqrt(rate_cps / len(counts))
-    if np.quantile(counts, STEADY_QUANTILE) > 2 * rate_cps:
+    steady_cps = np.quantile(counts, STEADY_QUANTILE) - rate_cps
+    if steady_cps > min(NORMAL_SIGMAS * math.sqrt(error_cps**2 + variance), rate_cps):
         quarantine.step_cps = excess_cps
     elif quarantine.fault is DetectorFault.BURSTING:
         quarantine.step_cps = 0.0

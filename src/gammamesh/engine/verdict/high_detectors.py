@@ -8,7 +8,6 @@ import math
 import numpy as np
 
 from gammamesh.engine.arrays import NEVER_S
-from gammamesh.engine.background import smoother
 from gammamesh.engine.background.changes import ChangeKind
 from gammamesh.engine.detection.classifier import PEAK_REACH
 from gammamesh.engine.detection.quarantine import HOLD_S
@@ -20,10 +19,7 @@ from gammamesh.model.decision import Cause, UnverifiedItem
 
 
 def list_high_items(geometry: Geometry, state: EngineState) -> list[UnverifiedItem]:
-    """Return an unaccepted circle for each set of adjacent high detectors, or a doubled one.
-
-    A smaller step of one mast is left to its ring (journal/detectors-that-rise-together.md).
-    """
+    """Return an unaccepted circle for each high detector, or each set of adjacent ones."""
     remaining, items = _list_stepped_slots(geometry, state), []
     reach_m = PEAK_REACH * geometry.spacing_m
     # An operator who accepts an incident has not surveyed an unrelated step beside it.
@@ -33,11 +29,10 @@ def list_high_items(geometry: Geometry, state: EngineState) -> list[UnverifiedIt
         slots = [slot for slot in remaining if distances_m[slot] < reach_m]
         remaining = [slot for slot in remaining if slot not in slots]
         steps_cps = np.array([state.quarantines[slot].step_cps for slot in slots])
-        is_doubled = (steps_cps > state.prior[smoother.REFERENCE, slots]).any()
         points = geometry.positions[slots, :2]
         x_m, y_m = center = steps_cps @ points / steps_cps.sum()
         is_near = geometry.get_distance_outside_m((x_m, y_m)) < HIGH_REACH * geometry.spacing_m
-        if is_near and (is_doubled or len(set(geometry.groups[slots])) > 1):
+        if is_near:
             radius_m = max(np.hypot(*(points - center).T).max(), HIGH_REACH * geometry.spacing_m)
             since_s = max(state.quarantines[slot].first_s for slot in slots)
             if not find_accepted(geometry, surveys, center[None], since_s)[0]:
