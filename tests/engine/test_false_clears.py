@@ -18,7 +18,6 @@ from tests.engine.synthetic import (
     START_S,
     SyntheticSite,
     build_layout,
-    get_standing_decision,
     list_incidents,
 )
 from tests.planning.sites import build_site
