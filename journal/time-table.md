@@ -441,3 +441,92 @@ The storm of 0.5.0 has no table, and nine regions on one machine lack the busies
 
 1. At 10% loss, in rain, with one replica of every region away for 35 s, which phase and which resource make the last alarms last?
 2. How much of that does the work remove, on the same counts, and what does it change without faults?
+
+## The storm: 0.5.0 (8e54bb63), seed 6890100
+
+The method is as above, with `--storm` and 10% loss. From second 360, the nodes of two hosts lost their power, those of a third also their disks, and a fourth was cut off, each for about 35 s.
+The node hosts were 28 to 72% busy, and one had 25% of its time stolen. It is one run, and its history was not recorded. A power loss also drops the newest lines of a node's trace.
+
+Time to alarm in seconds: 200 sources, of which 88 were found.
+
+|  | p50 | p90 | p99 | Last | Least |
+| --- | --- | --- | --- | --- | --- |
+| **Appearance to the desk's client** | never | never | never | never |  |
+| **Limit**: oracle and least transport | 37 | 110 | 248 | never |  |
+| Ratio to its limit: 123 alone | never | never | never | never |  |
+| The same: 75 beside traffic | never | never | never | never |  |
+| counting, of the found | 36 | 87 | 216 | 216 |  |
+| the oracle's, of the same | 24 | 62 | 112 | 112 |  |
+| mesh | 0.81 | 1.84 | 6.81 | 6.81 | 0.38 |
+| scoring | 0.96 | 2.03 | 5.94 | 5.94 | 0.00 |
+| commit | 3.52 | 12 | 21 | 21 | 0.59 |
+| report | 1.69 | 5.66 | 20 | 20 | 0.12 |
+| desk | 0.01 | 0.02 | 0.04 | 0.04 | 0.00 |
+| **Transport**, these five | 8.11 | 20 | 32 | 32 | 1.09 |
+
+Transport of all 5,270 decisions, in seconds.
+
+|  | p50 | p90 | p99 | Last | Least |
+| --- | --- | --- | --- | --- | --- |
+| mesh | 0.81 | 2.71 | 7.82 | 16 | 0.38 |
+| scoring | 0.80 | 2.27 | 6.86 | 29 | 0.00 |
+| commit | 3.71 | 9.04 | 17 | 33 | 0.59 |
+| report | 1.64 | 4.60 | 13 | 43 | 0.12 |
+| desk | 0.01 | 0.02 | 0.04 | 0.19 | 0.00 |
+| **Transport**, these five | 7.89 | 16 | 28 | 55 | 1.09 |
+
+Seconds from the end of a second until that share of the regions had passed a stage, as the median over the seconds; then over all region-seconds.
+
+|  | Half | 90% | 99% | Last | All: p50 | All: p90 | All: p99 | All: Last |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| appended | 0.82 | 3.07 | 9.80 | 18 | 0.82 | 3.82 | 51 | 69 |
+| scored | 1.81 | 8.19 | 22 | 41 | 1.76 | 10 | 56 | never |
+| committed | 4.14 | 12 | 21 | 31 | 4.63 | 13 | 51 | 69 |
+| finished | 4.67 | 13 | 26 | 41 | 5.07 | 14 | 56 | never |
+
+Percent of the time in which a node's resources were busy. It has 0.125 cores.
+
+|  | Mean | p50 | p90 | p99 | Last |
+| --- | --- | --- | --- | --- | --- |
+| Leaders: engine | 39 | 40 | 58 | 72 | 81 |
+| Leaders: other CPU | 11 | 11 | 11 | 12 | 13 |
+| Leaders: all CPU | 50 | 51 | 69 | 83 | 91 |
+| Leaders: radio | 91 | 91 | 95 | 97 | 99 |
+| Leaders: disk | 1.19 | 1.13 | 1.69 | 2.56 | 3.66 |
+| Followers: engine | 18 | 17 | 33 | 48 | 58 |
+| Followers: other CPU | 10 | 10 | 11 | 13 | 14 |
+| Followers: all CPU | 29 | 27 | 43 | 60 | 69 |
+| Followers: radio | 77 | 81 | 90 | 94 | 106 |
+| Followers: disk | 0.46 | 0.42 | 0.79 | 1.63 | 2.71 |
+
+Percent of the leaders' time, by what their oldest unfinished second waited for.
+
+| Regions | computing | disk | sending | followers | mesh | counting |
+| --- | --- | --- | --- | --- | --- | --- |
+| The fastest 90% | 50 | 0.68 | 44 | 4.18 | 1.56 | 0.13 |
+| The others | 65 | 0.51 | 33 | 0.86 | 0.32 | 0.00 |
+
+The last alarms.
+
+| Region: source | Oracle | Counting | Transport | Longest phase | Disturbed | Leader's engine, % | Its CPU, % | Its radio, % | Busiest radio, % | Unlogged, s | Leaders | Host's slowness | Strongest traffic, cps |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 142: (4593, 4161) from 2121 | 44 | never | never |  | yes | 63 | 75 | 93 | 93 | 38 | 1 | 1.89 | 154 |
+| 340: (6620, 5541) from 2181 | never | never | never |  | yes | 55 | 66 | 94 | 94 | 263 | 1 | 1.05 | 405 |
+| 431: (4192, 7624) from 2101 | 27 | never | never |  | no | 57 | 68 | 88 | 88 | 20 | 1 | 0.93 | 85 |
+| 493: (8124, 8492) from 2296 | 18 | never | never |  | no | 50 | 61 | 95 | 95 | 32 | 1 | 0.93 | 0 |
+| 286: (2647, 5609) from 2172 | 112 | never | never |  | no | 27 | 38 | 97 | 97 | 22 | 1 | 1.89 | 0 |
+| 40: (1493, 2266) from 2277 | 112 | never | never |  | yes | 56 | 66 | 93 | 93 | 30 | 1 | 0.94 | 166 |
+| 269: (1315, 4972) from 2134 | 17 | never | never |  | yes | 56 | 66 | 94 | 94 | 46 | 1 | 0.94 | 52 |
+| 268: (1248, 4557) from 2208 | 247 | never | never |  | yes | 55 | 66 | 94 | 94 | 85 | 1 | 1.89 | 52 |
+| 9: (313, 3793) from 2198 | 128 | never | never |  | no | 16 | 27 | 97 | 95 | 37 | 2 | 1.89 | 0 |
+| 156: (5440, 976) from 2172 | 14 | never | never |  | no | 36 | 47 | 92 | 92 | 17 | 1 | 1.84 | 28 |
+| 324: (5339, 4954) from 2154 | 30 | never | never |  | no | 55 | 65 | 93 | 93 | 40 | 1 | 0.94 | 41 |
+| 421: (3163, 8692) from 2176 | 98 | never | never |  | no | 22 | 32 | 88 | 88 | 16 | 1 | 1.05 | 0 |
+
+At most 118 regions had `no_quorum` at once, in samples 30 s apart, and 54 still had when the counts ended. Three incidents matched no source. The consoles' p99 was 683 ms.
+
+**Why the last ones were last.** Two things are far from their limits, and they are independent:
+
+1. **The radio sets the transport.** Leaders sent for 91% of the time, so a commit took 3.5 s and a report 1.7 s at the median, against 0.59 and 0.12 s.
+2. **The statistics, and not the radio or the CPU, miss the threats.** `benchmarks.replay_threats` scored the same counts with no loss, fault or limit on CPU, and found only 92 of the 200 (84 within 90 s), against 88 (75) live.
+   100 threats were missed in both. The oracle, which knows the rain, finds 198. We had blamed these misses on the full radios. The replay runs only the regions within 100 m of each threat, so it lacks the reports of farther neighbors.
