@@ -530,3 +530,7 @@ At most 118 regions had `no_quorum` at once, in samples 30 s apart, and 54 still
 1. **The radio sets the transport.** Leaders sent for 91% of the time, so a commit took 3.5 s and a report 1.7 s at the median, against 0.59 and 0.12 s.
 2. **The statistics, and not the radio or the CPU, miss the threats.** `benchmarks.replay_threats` scored the same counts with no loss, fault or limit on CPU, and found only 92 of the 200 (84 within 90 s), against 88 (75) live.
    100 threats were missed in both. The oracle, which knows the rain, finds 198. We had blamed these misses on the full radios. The replay runs only the regions within 100 m of each threat, so it lacks the reports of farther neighbors.
+
+That oracle asks too much here. In a site's first shower, each detector's response to rain is known only to 20%, which is 3.6 cps at +60%, and a source that arrives during the rise cannot be told from it.
+A linear bound with that prior, and with the rain's field known exactly, expects about 111 alarms within 90 s and 140 by the end. It requires z² of 49, and 5.5 nats from the detectors other than the strongest.
+It is arithmetic on the true rates, and no simulation. The engine found 86 of the 119 threats whose bound was above 120, but only 5 of the 51 between 45 and 120, where its threshold rises with the onset's age.
