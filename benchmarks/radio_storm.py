@@ -18,8 +18,8 @@ from gammamesh.cli.simulate import map_seeds, print_table
 from gammamesh.consensus.messages import decode_message, split_generations
 from gammamesh.evaluation.simulation.measurements import Samples
 from gammamesh.evaluation.simulation.storm import FAULT_END_S, FAULT_START_S, Storm, StormSpec
-from gammamesh.model.address import is_desk, is_detector, is_replica
-from gammamesh.protocol.codec.desk_messages import REPLICA_DECODER
+from gammamesh.model.address import get_desk_address, is_desk, is_detector, is_replica
+from gammamesh.protocol.codec.desk_messages import decode_replica_message
 from gammamesh.protocol.codec.frame import MESSAGE
 from gammamesh.protocol.link import port
 from gammamesh.protocol.link.queue import UNNUMBERED, Item, SendQueue
@@ -36,8 +36,8 @@ def classify_message(peers: Sequence[int], payload: bytes) -> str:
     if is_detector(peers[0]):
         return "mesh"
     if all(map(is_desk, peers)):
-        is_report = payload[0] < 0x80
-        return f"desk {'Report' if is_report else type(REPLICA_DECODER.decode(payload)).__name__}"
+        message = decode_replica_message(payload, peers[0] - get_desk_address(0))
+        return f"desk {type(message).__name__}"
     if payload[:1] not in (messages.RAFT, messages.OVERHEARD_RAFT):
         return KIND_NAMES.get(payload[:1], "unknown")
     name = type(decode_message(split_generations(payload[1:])[1])).__name__.removeprefix("Short")

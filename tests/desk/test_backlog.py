@@ -3,6 +3,7 @@
 from types import SimpleNamespace
 
 import pytest
+from msgspec.structs import replace
 
 from gammamesh.desk.link.decisions import DecisionFetcher
 from gammamesh.desk.link.station import PREVIEW_AFTER_S
@@ -10,7 +11,9 @@ from gammamesh.model.decision import Reason
 from gammamesh.protocol.codec.decision_codec import encode_decision
 from gammamesh.protocol.codec.desk_messages import OVERHEARD_PREFIX
 from gammamesh.protocol.link.port import Priority
-from tests.desk.test_link import DESK, Cluster
+from gammamesh.region.log.store import RegionWrite
+from tests.desk.test_link import DESK, SLOT_COUNT, Cluster
+from tests.protocol.codec.busy_log import generate_busy_log
 
 
 def create_backlog(decision_count, loss_fraction=0.0):
@@ -54,6 +57,61 @@ def test_a_backlog_ends_on_busy_radios(loss_fraction):
     byte_count = sum(len(encode_decision(item)) for item in cluster.history.decisions)
     run_busy(cluster, byte_count // 40)
     assert cluster.decisions == cluster.history.decisions
+
+
+def commit_decision(cluster, decision, is_pushed=False):
+    cluster.history.decisions.append(decision)
+    for database in cluster.databases:
+        database.commit([RegionWrite(0, decisions=[decision])])
+    for replica in cluster.replicas if is_pushed else ():
+        replica.reporter.publish(decision, cluster.network.now)
+        cluster.network.host.wake(replica, cluster.network.now)
+
+
+def assert_delivered(cluster):
+    """The desk's decisions also have the batches that they cite by reference."""
+    assert list(map(encode_decision, cluster.decisions)) == list(
+        map(encode_decision, cluster.history.decisions)
+    )
+
+
+@pytest.mark.parametrize("loss_fraction", [0.0, 0.02])
+def test_four_minutes_of_a_busy_log_arrive_in_order_within_90_s(loss_fraction):
+    cluster = Cluster(loss_fraction)
+    cluster.run_for(15)
+    for decision in generate_busy_log(48, SLOT_COUNT):
+        commit_decision(cluster, decision)
+    assert sum(len(encode_decision(item)) for item in cluster.history.decisions) > 10_000
+    run_busy(cluster, 90)
+    assert_delivered(cluster)
+
+
+def test_followers_push_only_new_incidents_and_verdicts():
+    cluster, log = Cluster(), generate_busy_log(20, SLOT_COUNT)
+    cluster.run_for(15)
+    commit_decision(cluster, log[0], is_pushed=True)
+    cluster.run_for(5)
+    radios = [replica.radio for replica in cluster.replicas[1:]]
+    earlier_bytes = sum(radio.get_sent_bytes(DESK) for radio in radios)
+    for decision in log[1:]:
+        commit_decision(cluster, decision, is_pushed=True)
+        cluster.run_for(3)
+        assert_delivered(cluster)
+    assert sum(radio.get_sent_bytes(DESK) for radio in radios) - earlier_bytes < 200
+
+
+@pytest.mark.parametrize("is_pushed", [False, True])
+def test_a_difference_from_another_base_is_not_delivered(is_pushed):
+    cluster, log = Cluster(), generate_busy_log(3, SLOT_COUNT)
+    cluster.run_for(15)
+    commit_decision(cluster, log[0], is_pushed=True)
+    cluster.run_for(5)
+    fetcher = cluster.link._regions[0]._decisions
+    fetcher.newest = fetcher._delivered = replace(log[0], reading_total=log[0].reading_total + 1)
+    for decision in log[1:]:
+        commit_decision(cluster, decision, is_pushed)
+    cluster.run_for(20)
+    assert_delivered(cluster)
 
 
 def test_a_short_gap_is_not_previewed():

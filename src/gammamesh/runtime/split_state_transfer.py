@@ -16,7 +16,8 @@ from gammamesh.planning.deployment.master import MasterPlan
 from gammamesh.planning.deployment.plan_files import read_calibration
 from gammamesh.planning.topology.network import Network
 from gammamesh.protocol.codec.decision_codec import decode_decision
-from gammamesh.region.log.entries import decode_decision_entry, is_decision_entry
+from gammamesh.protocol.codec.decision_differences import decode_successor
+from gammamesh.region.log.entries import is_decision_entry
 from gammamesh.region.log.store import Checkpoint, RegionStore
 from gammamesh.region.scoring.engine_checkpoint import decode_engine_checkpoint
 from gammamesh.storage.node_directories import NodeDirectories
@@ -65,12 +66,13 @@ def _read_state(stores: Sequence[RegionStore], region: int) -> bytes | None:
     checkpoints = []
     for store in stores:
         log, checkpoint = store.load()
-        entries = (entry.data for entry in log.entries if is_decision_entry(entry.data))
-        decisions += [decode_decision_entry(data, region) for data in entries]
+        last = None
         if checkpoint is not None:
             checkpoints.append(checkpoint)
             if checkpoint.decision is not None:
-                decisions.append(decode_decision(checkpoint.decision, region))
+                decisions.append(last := decode_decision(checkpoint.decision, region))
+        for data in filter(is_decision_entry, (entry.data for entry in log.entries)):
+            decisions.append(last := decode_successor(data, region, last))
     checkpoint = max(checkpoints, key=lambda item: item.position, default=None)
     return select_state(checkpoint, decisions, region)
 

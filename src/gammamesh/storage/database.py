@@ -25,14 +25,16 @@ FILE_NAME = "node.sqlite"
 HALO_TABLE = "CREATE TABLE IF NOT EXISTS halo (region, checksum, data);"
 """A file of an earlier release lacks it."""
 FILE_FORMAT = FileFormat(
-    version=1,
+    version=2,
     schema="""
 CREATE TABLE journal (id INTEGER PRIMARY KEY, checksum, data);
 CREATE TABLE regions (region INTEGER PRIMARY KEY, checksum, data);
 """
     + archive_writer.SCHEMA
     + HALO_TABLE,
+    migrations=(lambda _: None,),
 )
+"""Version 2 adds log entries that hold a decision as a difference, which version 1 would skip."""
 MAX_JOURNAL_ROWS_PER_REGION = 2 * SEGMENT_ENTRY_COUNT
 
 JournalRecord = tuple[int, int | None, list[Entry], int]

@@ -65,6 +65,7 @@ MAX_UNVERIFIED_COUNT = 255
 SUSPECT_STEPS_PER_M = ACCEPTANCE_STEPS_PER_M = 100
 VELOCITY_STEPS_PER_M_S = 10
 INCIDENT_PATTERN = re.compile(r"(\d+)-(\d+)(?:\.(\d+))?")
+INCIDENT_ORDERS = 7, 6, 0
 
 
 def encode_decision(decision: Decision) -> bytes:
@@ -156,12 +157,12 @@ def decode_sources(data: bytes) -> tuple[Source, ...]:
 
 def get_member(members: Sequence[Member], code: int) -> Member:
     """Return the enumeration member whose wire form is `code`."""
-    if code >= len(members):
+    if not 0 <= code < len(members):
         raise ProtocolError(f"code {code} is not one of {len(members)} known values")
     return members[code]
 
 
-def _get_steps_per_m(radius_m: float) -> int:
+def get_steps_per_m(radius_m: float) -> int:
     return 10 if radius_m >= 5 else 100 if radius_m >= 0.5 else 1000
 
 
@@ -185,7 +186,7 @@ def _write_extension(writer: BitWriter, decision: Decision) -> None:
     writer.write_unsigned(len(decision.unverified))
     for item in decision.unverified:
         write_decimal(writer, item.radius_m)
-        steps_per_m = _get_steps_per_m(round_decimal(item.radius_m))
+        steps_per_m = get_steps_per_m(round_decimal(item.radius_m))
         _write_coordinate(writer, item.x_m, steps_per_m)
         _write_coordinate(writer, item.y_m, steps_per_m)
         write_integer(writer, decision.time_s - item.since_s)
@@ -387,7 +388,7 @@ def _read_source_details(reader: BitReader, sources: tuple[Source, ...]) -> tupl
 
 def _read_unverified_item(reader: BitReader, time_s: int) -> UnverifiedItem:
     radius_m = read_decimal(reader)
-    steps_per_m = _get_steps_per_m(radius_m)
+    steps_per_m = get_steps_per_m(radius_m)
     return UnverifiedItem(
         x_m=read_integer(reader) / steps_per_m,
         y_m=read_integer(reader) / steps_per_m,
@@ -440,26 +441,32 @@ def _read_scope(reader: BitReader, acceptance: Acceptance) -> Acceptance:
     )
 
 
-def _write_incident(writer: BitWriter, incident: str) -> None:
+def parse_incident(incident: str) -> tuple[int, int, int]:
+    """Return the region, the sequence, and the suffix plus 1 or else 0."""
     match = INCIDENT_PATTERN.fullmatch(incident)
     if match is None:
         raise ValueError(f"incident {incident!r} is not <region>-<sequence>[.<n>]")
-    writer.write_unsigned(int(match[1]), 7)
-    writer.write_unsigned(int(match[2]), 6)
-    writer.write_unsigned(0 if match[3] is None else int(match[3]) + 1)
+    return int(match[1]), int(match[2]), 0 if match[3] is None else int(match[3]) + 1
+
+
+def format_incident(region: int, sequence: int, suffix: int) -> str:
+    return f"{region}-{sequence}.{suffix - 1}" if suffix else f"{region}-{sequence}"
+
+
+def _write_incident(writer: BitWriter, incident: str) -> None:
+    for value, order in zip(parse_incident(incident), INCIDENT_ORDERS, strict=True):
+        writer.write_unsigned(value, order)
 
 
 def _read_incident(reader: BitReader) -> str:
-    incident = f"{reader.read_unsigned(7)}-{reader.read_unsigned(6)}"
-    suffix = reader.read_unsigned()
-    return f"{incident}.{suffix - 1}" if suffix else incident
+    return format_incident(*map(reader.read_unsigned, INCIDENT_ORDERS))
 
 
 def _write_sources(writer: BitWriter, sources: Sequence[Source], time_s: int) -> None:
     writer.write_unsigned(len(sources))
     for source in sources:
         write_decimal(writer, source.radius_m)
-        steps_per_m = _get_steps_per_m(round_decimal(source.radius_m))
+        steps_per_m = get_steps_per_m(round_decimal(source.radius_m))
         writer.write_signed(time_s - source.last_s)
         _write_incident(writer, source.incident)
         _write_coordinate(writer, source.x_m, steps_per_m)
@@ -481,7 +488,7 @@ def _read_sources(reader: BitReader, time_s: int) -> tuple[Source, ...]:
 
 def _read_source(reader: BitReader, time_s: int) -> Source:
     radius_m = read_decimal(reader)
-    steps_per_m = _get_steps_per_m(radius_m)
+    steps_per_m = get_steps_per_m(radius_m)
     last_s = time_s - reader.read_signed()
     return Source(
         incident=_read_incident(reader),

@@ -56,6 +56,21 @@ def read_decimal(reader: BitReader) -> float:
     return round_decimal(float(f"{sign}{reader.read_bits(10)}e{-reader.read_signed(1) - 2}"))
 
 
+def encode_decimal(value: float) -> int:
+    """Return the rank of `round_decimal(value)` among all its results. That of 0 is 0."""
+    mantissa, exponent = f"{abs(clamp_finite(value)):.2e}".replace(".", "").split("e")
+    code = 900 * (int(exponent) - MIN_LIMIT_EXPONENT) + int(mantissa) - 99 if int(mantissa) else 0
+    return -code if value < 0 else code
+
+
+def decode_decimal(code: int) -> float:
+    if abs(code) > MAX_LIMIT_CODE + 1:
+        raise ProtocolError(f"decimal code {code} exceeds {MAX_LIMIT_CODE + 1}")
+    decade, mantissa = divmod(abs(code) - 1, 900)
+    magnitude = float(f"{mantissa + 100}e{decade + MIN_LIMIT_EXPONENT - 2}") if code else 0.0
+    return -magnitude if code < 0 else magnitude
+
+
 def encode_limit(limit: float | None) -> int:
     """Return the code of an upper limit, rounded up to three significant digits.
 
@@ -63,17 +78,14 @@ def encode_limit(limit: float | None) -> int:
     """
     if limit is None or not limit < MAX_MAGNITUDE:
         return 0
-    rounded = round_limit(max(limit, MIN_MAGNITUDE))
-    mantissa, exponent = f"{rounded:.2e}".replace(".", "").split("e")
-    code = 900 * (int(exponent) - MIN_LIMIT_EXPONENT) + int(mantissa) - 99
+    code = encode_decimal(round_limit(max(limit, MIN_MAGNITUDE)) or 0.0)
     return code if code <= MAX_LIMIT_CODE else 0
 
 
 def decode_limit(code: int) -> float | None:
     if code > MAX_LIMIT_CODE:
         raise ProtocolError(f"limit code {code} exceeds {MAX_LIMIT_CODE}")
-    decade, mantissa = divmod(code - 1, 900)
-    return float(f"{mantissa + 100}e{decade + MIN_LIMIT_EXPONENT - 2}") if code else None
+    return decode_decimal(code) if code else None
 
 
 def write_limit(writer: BitWriter, limit: float | None) -> None:

@@ -17,6 +17,7 @@ from gammamesh.model.decision import Acceptance, Decision, Reason
 from gammamesh.model.reading import LOG_START, LogPosition
 from gammamesh.model.site import RegionLayout
 from gammamesh.model.status import ReplicaState
+from gammamesh.protocol.codec.decision_differences import decode_successor, encode_successor
 from gammamesh.protocol.codec.desk_messages import MAX_REPEAT_COUNT
 from gammamesh.protocol.codec.packed import NO_READINGS, PackedReadings, join_readings
 from gammamesh.protocol.link.port import Priority, Radio
@@ -25,9 +26,7 @@ from gammamesh.region.ingest.pending import FRESH_AGE_S
 from gammamesh.region.ingest.references import ReferenceSender, estimate_cost_bytes
 from gammamesh.region.log.entries import (
     ScoringLag,
-    decode_decision_entry,
     encode_correction_entry,
-    encode_decision_entry,
     encode_lag_entry,
     is_decision_entry,
     is_reading_entry,
@@ -101,8 +100,8 @@ class Appender:
         self._has_log_gap = False
         self._outage_end_s = 0
         """Most detectors were last found to lack readings from before this second."""
-        self._sequence = 0
-        """That of the last decision in `tail`."""
+        self._last_decision: Decision | None = None
+        """The last in `tail`, as decoded from its entry."""
         self._unapplied: dict[int, _ScoredEntry] = {}
         self._acceptances: deque[Acceptance] = deque(maxlen=MAX_QUEUED_ACCEPTANCE_COUNT)
         self._acceptance_index = 0
@@ -126,6 +125,10 @@ class Appender:
         """Whether the engine may make decisions for a leadership that has ended."""
         return not (self._scorer.is_current or self._is_leading())
 
+    @property
+    def _sequence(self) -> int:
+        return self._last_decision.sequence if self._last_decision else 0
+
     def take_over(self, now: float) -> ReceivedRangeIndex | None:
         """Bring `tail` and the engine to the end of the log, or return None if that must wait."""
         log = self._raft.log
@@ -140,10 +143,10 @@ class Appender:
             readings = tail.apply_packed(entry.data)
             self._add_unapplied(entry.log_index, entry.term, entry.data, readings)
             if is_decision_entry(entry.data):
-                decision = decode_decision_entry(entry.data, self._region)
+                decision = decode_successor(entry.data, self._region, decision)
                 self._scorer.follow_decision(decision)
         self._logged_split_count = decision.split_count if decision else self._split_count
-        self._sequence = decision.sequence if decision else 0
+        self._last_decision = decision
         self._has_log_gap = log.is_past_gap(self._find_last_reading_position())
         self._acceptance_index = self._raft.last_position.log_index
         self._term, self._behind_since, self._has_new_entry = self._raft.term, now, False
@@ -372,10 +375,12 @@ class Appender:
             split_count=self._split_count,
             epoch=get_epoch(self._raft.term),
         )
-        self._logged_split_count, self._sequence = self._split_count, decision.sequence
+        self._logged_split_count = self._split_count
         decision = tail.timeline.date_decision(decision, tail.timeline.correction_s)
-        self._propose(encode_decision_entry(decision), now)
-        self._reporter.observe_proposal(decision, now)
+        data = encode_successor(decision, self._last_decision)
+        self._last_decision = decode_successor(data, self._region, self._last_decision)
+        self._propose(data, now)
+        self._reporter.observe_proposal(self._last_decision, data, now)
 
     def _propose(
         self,

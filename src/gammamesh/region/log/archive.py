@@ -11,8 +11,8 @@ from gammamesh.model.decision import Decision, Reason
 from gammamesh.model.intervals import Interval
 from gammamesh.model.reading import Reading
 from gammamesh.model.site import RegionLayout
-from gammamesh.protocol.codec.decision_codec import encode_decision
-from gammamesh.protocol.codec.desk_messages import MAX_REPEAT_COUNT
+from gammamesh.protocol.codec.decision_differences import compute_decision_digest, encode_successor
+from gammamesh.protocol.codec.desk_messages import MAX_REPEAT_COUNT, DecisionRequest
 from gammamesh.protocol.codec.packed import (
     TIME_MASK,
     PackedReadings,
@@ -122,20 +122,24 @@ def _ends_before(store: RegionStore, log_index: int, first_s: int) -> bool:
 
 
 def read_encoded_decisions(
-    store: RegionStore, after_sequence: int, count: int, max_bytes: int
-) -> tuple[tuple[bytes, ...], int]:
-    """Return up to `count` consecutive decisions, and how many after the last one repeat it.
+    store: RegionStore, request: DecisionRequest, max_bytes: int
+) -> tuple[tuple[bytes, ...], bytes, int]:
+    """Return the first decisions of `request`, the last one's digest, and how many repeat it.
 
     They end with the one that reaches `max_bytes`, or with the first of a log gap's that repeats.
     """
+    after_sequence, repeat_count = request.after_sequence, 0
     encoded: list[bytes] = []
-    for decision in store.read_decisions(after_sequence, count):
-        encoded.append(encode_decision(decision))
-        max_bytes -= len(encoded[-1])
-        repeat_count = _count_repeats(store, decision) if decision.reason is Reason.LOG_GAP else 0
-        if max_bytes <= 0 or repeat_count:
-            return tuple(encoded), repeat_count
-    return tuple(encoded), 0
+    bases = store.read_decisions(after_sequence - 1, 1) if request.has_base else []
+    last = bases[0] if bases else None
+    while len(encoded) < request.count and max_bytes > 0 and not repeat_count:
+        if not (following := store.read_decisions(after_sequence + len(encoded), 1)):
+            break
+        encoded.append(encode_successor(following[0], last))
+        last, max_bytes = following[0], max_bytes - len(encoded[-1])
+        repeat_count = _count_repeats(store, last) if last.reason is Reason.LOG_GAP else 0
+    digest = compute_decision_digest(last) if last and encoded else b""
+    return tuple(encoded), digest, repeat_count
 
 
 def _count_repeats(store: RegionStore, decision: Decision) -> int:

@@ -6,12 +6,14 @@ import msgspec
 from msgspec.structs import replace
 
 from gammamesh.model.decision import Decision, Reason
-from gammamesh.protocol.codec.decision_codec import decode_decision, encode_decision
+from gammamesh.protocol.codec.decision_differences import DIFFERENCE_PREFIX, WHOLE_PREFIX
 from gammamesh.region.clock.timeline import Correction
 
-DECISION_PREFIX = b"\x80"
+DECISION_PREFIXES = WHOLE_PREFIX, DIFFERENCE_PREFIX
+"""Such an entry is the `encode_successor` of a decision, whose base is the log's previous one."""
 CORRECTION_PREFIX = b"\x81"
 LAG_PREFIX = b"\x82"
+MODELED_READING_BYTE = 0xC0
 
 
 class ScoringLag(NamedTuple):
@@ -22,19 +24,11 @@ class ScoringLag(NamedTuple):
 
 
 def is_reading_entry(data: bytes) -> bool:
-    return data != b"" and data[0] < DECISION_PREFIX[0]
+    return data != b"" and not WHOLE_PREFIX[0] <= data[0] < MODELED_READING_BYTE
 
 
 def is_decision_entry(data: bytes) -> bool:
-    return data.startswith(DECISION_PREFIX)
-
-
-def encode_decision_entry(decision: Decision) -> bytes:
-    return DECISION_PREFIX + encode_decision(decision)
-
-
-def decode_decision_entry(data: bytes, region: int) -> Decision:
-    return decode_decision(data[len(DECISION_PREFIX) :], region)
+    return data.startswith(DECISION_PREFIXES)
 
 
 def expand_decision(decision: Decision, previous_sequence: int) -> list[Decision]:

@@ -10,6 +10,7 @@ from gammamesh.consensus.types import Entry, Snapshot
 from gammamesh.model.decision import Acceptance, Decision
 from gammamesh.model.reading import LOG_START, LogPosition, Reading
 from gammamesh.protocol.codec.decision_codec import decode_decision, encode_decision
+from gammamesh.protocol.codec.decision_differences import decode_successor
 from gammamesh.protocol.codec.packed import (
     NO_READINGS,
     TIME_MASK,
@@ -18,7 +19,7 @@ from gammamesh.protocol.codec.packed import (
 )
 from gammamesh.region.clock.timeline import correct_decision
 from gammamesh.region.log.archive import decode_entries, read_archived_readings, sort_distinct
-from gammamesh.region.log.entries import decode_decision_entry, expand_decision, is_decision_entry
+from gammamesh.region.log.entries import expand_decision, is_decision_entry
 from gammamesh.region.log.forks import (
     Fork,
     add_fork,
@@ -106,7 +107,7 @@ class AppliedState:
         segment = self._log.recent_segments[-1]
         segment.entries.append(entry.data)
         if is_decision_entry(entry.data):
-            decision = decode_decision_entry(entry.data, self._region)
+            decision = decode_successor(entry.data, self._region, self.last_decision)
             self.get_write().decisions += expand_decision(decision, self._get_sequence())
             self.last_decision = decision
             self._decisions[decision.sequence] = encode_decision(correct_decision(decision, 0))

@@ -22,6 +22,11 @@ CROSSING_S = 5.0
 """A request this soon after the reply to another desk's equal one has crossed that reply."""
 
 
+def _get_start(request: DecisionRequest) -> tuple[int, bool]:
+    """Requests with equal results can share a reply."""
+    return request.after_sequence, request.has_base
+
+
 class DecisionReplier:
     """One decision or the last few are urgent. A backlog gets a follower's share, or idle air time.
 
@@ -43,19 +48,19 @@ class DecisionReplier:
         self._share_at = -math.inf
         self._load_mark = -math.inf, 0
         """The time of the last share, and the transmitter's byte count with that share."""
-        self._shared: dict[int, tuple[int, float]] = {}
-        """By desk, the `after_sequence` and the time of the last reply to another's backlog."""
+        self._shared: dict[int, tuple[tuple[int, bool], float]] = {}
+        """By desk, the `_get_start` and the time of the last reply to another's backlog."""
 
     def handle_session(self, peer: int) -> None:
         self._waiting.pop(peer, None)
         self._shared.pop(peer, None)
 
     def receive_request(self, peer: int, request: DecisionRequest, now: float) -> None:
-        shared_sequence, shared_at = self._shared.pop(peer, (0, -math.inf))
+        shared_start, shared_at = self._shared.pop(peer, (None, -math.inf))
         lag = self._create_commit().sequence - request.after_sequence
         if request.count == 1 or lag <= MAX_URGENT_DECISION_COUNT:
             self._send_reply([peer], request, MAX_REPLY_BYTES, Priority.FRESH, now)
-        elif request.after_sequence != shared_sequence or now > shared_at + CROSSING_S:
+        elif _get_start(request) != shared_start or now > shared_at + CROSSING_S:
             self._waiting[peer] = request
 
     def poll(self, is_leader: bool, now: float) -> float:
@@ -64,14 +69,14 @@ class DecisionReplier:
         while self._waiting and (is_leader or now >= self._share_at):
             peer, request = next(iter(self._waiting.items()))
             others = [desk for desk in self._desks if desk != peer and radio.has_session(desk)]
-            self._shared = dict.fromkeys(others, (request.after_sequence, now))
+            self._shared = dict.fromkeys(others, (_get_start(request), now))
             self._waiting = {
                 desk: item
                 for desk, item in self._waiting.items()
-                if desk != peer and item.after_sequence != request.after_sequence
+                if desk != peer and _get_start(item) != _get_start(request)
             }
             if is_leader:
-                self._send_reply([peer, *others], request, MAX_REPLY_BYTES, Priority.BACKFILL, now)
+                self._send_reply([peer, *others], request, MAX_SHARE_BYTES, Priority.BACKFILL, now)
             else:
                 size = self._send_reply(
                     [peer, *others], request, MAX_SHARE_BYTES, Priority.FRESH, now
@@ -97,9 +102,9 @@ class DecisionReplier:
         now: float,
     ) -> int:
         """Return the size of the reply."""
-        after_sequence = request.after_sequence
-        decisions = read_encoded_decisions(self._store, after_sequence, request.count, max_bytes)
-        payload = encode_message(DecisionReply(after_sequence, self._create_commit(), *decisions))
+        decisions = read_encoded_decisions(self._store, request, max_bytes)
+        reply = DecisionReply(request.after_sequence, self._create_commit(), *decisions)
+        payload = encode_message(reply)
         if len(payload) <= MAX_MESSAGE_BYTES:
             self._radio.multicast(peers, payload, priority, now, reliable=True)
         return len(payload)

@@ -22,7 +22,11 @@ from gammamesh.protocol.codec.decision_codec import (
     VERDICTS,
     decode_acceptance,
     decode_sources,
-    encode_decision,
+)
+from gammamesh.protocol.codec.decision_differences import (
+    compute_decision_digest,
+    decode_successor,
+    encode_successor,
 )
 from gammamesh.protocol.codec.desk_messages import (
     DESK_DECODER,
@@ -48,8 +52,8 @@ from gammamesh.protocol.codec.desk_messages import (
     ResumeRequest,
     Witness,
     WitnessedCommits,
-    compute_excerpt_digest,
     encode_message,
+    encode_push,
     encode_report,
 )
 from gammamesh.protocol.codec.health_codec import encode_health
@@ -93,7 +97,7 @@ STALLED_ROUND_S = 3.0
 PAGE_WAIT_S = 2.0
 MAX_PENDING_POLL_COUNT = 16
 MAX_PUSH_BACKLOG_BYTES = 1500
-MAX_REDUNDANT_PUSH_BYTES = 200
+MAX_PUSH_BYTES, MAX_REDUNDANT_PUSH_BYTES = MAX_MESSAGE_BYTES // 2, 200
 
 
 class ReplicaView(Protocol):
@@ -161,8 +165,9 @@ class DeskSession:
 
 @dataclass(slots=True)
 class _Proposal:
-    """An encoded decision, and its `offset` in the message that the desks have overheard."""
+    """A decision, its entry, and that `offset` in the message that the desks have overheard."""
 
+    decision: Decision
     data: bytes
     offset: int = -1
 
@@ -187,6 +192,11 @@ def summarize_health(health: RegionHealth) -> RegionHealth:
         pending_reading_count=0,
         longest_turn_ms=0,
     )
+
+
+def _opens_incident(decision: Decision, previous: Decision | None) -> bool:
+    incidents = {source.incident for source in previous.sources} if previous else set()
+    return any(source.incident not in incidents for source in decision.sources)
 
 
 def _is_health_due(
@@ -220,6 +230,7 @@ class DeskReporter:
         self._is_elected = False
         self._proposed_sequence = 0
         self._proposals: deque[_Proposal] = deque(maxlen=MAX_OVERHEARD_COUNT)
+        self._published: Decision | None = None
         self._health: RegionHealth | None = None
         self._next_round: float = math.inf
         self._witness_deadline = self._update_deadline = self._reported_at = -math.inf
@@ -288,12 +299,14 @@ class DeskReporter:
                     raise ProtocolError(f"the request exceeds {MAX_PAGE_READING_COUNT} readings")
                 self._page_requests[peer] = message, now + PAGE_WAIT_S
 
-    def observe_proposal(self, decision: Decision, now: float) -> None:
-        """Note a decision that this leader has appended. A new incident gets an idle radio."""
-        self._proposed_sequence, last = decision.sequence, self._view.last_decision
-        self._proposals.append(_Proposal(encode_decision(decision)))
-        incidents = {source.incident for source in last.sources} if last else set()
-        if self._sessions and any(item.incident not in incidents for item in decision.sources):
+    def observe_proposal(self, decision: Decision, data: bytes, now: float) -> None:
+        """Note the decision of an entry that this leader has appended, and that entry's `data`.
+
+        A new incident gets an idle radio.
+        """
+        self._proposed_sequence = decision.sequence
+        self._proposals.append(_Proposal(decision, data))
+        if self._sessions and _opens_incident(decision, self._view.last_decision):
             self._radio.pause_bulk(next(iter(self._sessions)), now + ALARM_COMMIT_S)
 
     def select_listeners(self, message: bytes) -> list[int]:
@@ -309,17 +322,23 @@ class DeskReporter:
     def publish(self, decision: Decision, now: float) -> None:
         """Push a decision as it is applied.
 
-        Followers push too, because they lose frames independently of the leader. The one whose
-        transmitter carries the halo does not, and the others only name a long decision.
+        Followers push a new incident or verdict too, because they lose frames independently of the
+        leader. The one whose transmitter carries the halo does not.
         """
-        view = self._view
-        is_busy = view.is_halo_sender(now)
+        view, previous, self._published = self._view, self._published, decision
+        is_elected = view.leader_rank == self._rank
+        is_urgent = (
+            previous is None
+            or decision.verdict is not previous.verdict
+            or _opens_incident(decision, previous)
+        )
         if view.is_leader or (
-            view.is_caught_up and (view.leader_rank == self._rank or not is_busy)
+            view.is_caught_up and (is_elected or (is_urgent and not view.is_halo_sender(now)))
         ):
             self._update_deadline = now  # the desks' copy of the coverage is now out of date
-            push = DecisionPush(self._create_commit(), self._abridge(encode_decision(decision)))
-            self._send_reliably(self._list_push_peers(), push, Priority.CONTROL, now)
+            payload = encode_push(self._build_push(decision, previous))
+            peers = self._list_push_peers()
+            self._radio.multicast(peers, payload, Priority.CONTROL, now, reliable=True)
 
     def poll(self, now: float) -> float:
         """Call after the replica has applied its committed entries."""
@@ -567,12 +586,20 @@ class DeskReporter:
                 return tuple(blocks)
             blocks.append(encode_readings(readings))
 
-    def _abridge(self, data: bytes) -> bytes | Excerpt | None:
+    def _build_push(self, decision: Decision, previous: Decision | None) -> DecisionPush:
+        """A follower only names a long decision."""
+        commit = self._create_commit()
         for proposal in self._proposals:
-            if proposal.data == data and proposal.offset >= 0:
-                return Excerpt(proposal.offset, len(data), compute_excerpt_digest(data))
+            if proposal.decision == decision and proposal.offset >= 0:
+                excerpt = Excerpt(proposal.offset, len(proposal.data))
+                return DecisionPush(commit, compute_decision_digest(decision), excerpt)
+        base = previous if previous and previous.sequence == decision.sequence - 1 else None
+        data = encode_successor(decision, base)
         is_redundant = self._view.leader_rank != self._rank
-        return None if is_redundant and len(data) > MAX_REDUNDANT_PUSH_BYTES else data
+        if len(data) > (MAX_REDUNDANT_PUSH_BYTES if is_redundant else MAX_PUSH_BYTES):
+            return DecisionPush(commit)
+        digest = compute_decision_digest(decode_successor(data, self._region, base))
+        return DecisionPush(commit, digest, data=data)
 
     def _list_push_peers(self) -> list[int]:
         """A desk whose queue is full fetches the decision later."""
