@@ -22,7 +22,7 @@ from gammamesh.model.reading import LogPosition
 from gammamesh.region.log.archive import read_archived_readings
 from gammamesh.region.log.store import Checkpoint, Keyframe, RegionWrite, decode_segment
 from gammamesh.storage.backup import COPY_STATEMENT
-from gammamesh.storage.database import FILE_NAME, NodeDatabase
+from gammamesh.storage.database import FILE_FORMAT, FILE_NAME, NodeDatabase
 from gammamesh.storage.errors import CorruptStorageError, DiskFullError, StorageError
 from gammamesh.storage.node_directories import NodeDirectories
 from gammamesh.storage.sqlite_file import compute_checksum
@@ -150,10 +150,11 @@ def test_a_file_of_another_deployment_or_a_newer_format_is_refused_and_unchanged
     write_history(tmp_path)
     with pytest.raises(InputError, match="belongs to 'site/node-0'"):
         open_database(tmp_path, "other/node-0")
-    checksum = compute_checksum(2, "site/node-0")
-    execute_statement(tmp_path, "UPDATE format SET version = 2, checksum = ?", checksum)
+    version = FILE_FORMAT.version + 1
+    checksum = compute_checksum(version, "site/node-0")
+    execute_statement(tmp_path, "UPDATE format SET version = ?, checksum = ?", version, checksum)
     content = (tmp_path / FILE_NAME).read_bytes()
-    with pytest.raises(InputError, match="format version 2"):
+    with pytest.raises(InputError, match=f"format version {version}"):
         open_database(tmp_path)
     assert (tmp_path / FILE_NAME).read_bytes() == content
 
