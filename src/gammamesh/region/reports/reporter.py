@@ -72,8 +72,8 @@ from gammamesh.region.reports.queries import QueryRelay
 
 WITNESS_RETRY_S = 1.0
 UPDATE_INTERVAL_S = 4.0
-MIN_REPORT_INTERVAL_S, REPORT_DELAY_S = 1.8, 0.35
-"""One report serves all desks, and waits for a frame that leaves anyway.
+MIN_REPORT_INTERVAL_S, REPORT_RETRY_S = 1.8, 0.35
+"""One report serves all desks.
 
 A desk gets at most one confirmation in the interval, unless a reader waits for it. Any other report
 follows the last one after the interval, unless the replica's role has changed.
@@ -234,7 +234,7 @@ class DeskReporter:
         self._health: RegionHealth | None = None
         self._next_round: float = math.inf
         self._witness_deadline = self._update_deadline = self._reported_at = -math.inf
-        self._report_deadline, self._report_delay_s = math.inf, REPORT_DELAY_S
+        self._report_deadline = math.inf
         self._due_peers: set[int] = set()
         """The desks for which a report is due."""
 
@@ -432,7 +432,7 @@ class DeskReporter:
         if (self._view.leader_rank == self._rank) == self._is_elected:
             return
         self._is_elected, self._proposed_sequence = not self._is_elected, 0
-        self._next_round, self._update_deadline, self._report_delay_s = math.inf, now, 0.0
+        self._next_round, self._update_deadline = math.inf, now
         for peer, session in self._sessions.items():
             session.pending_polls.clear()
             session.sent_health, session.confirmed_at = None, -math.inf
@@ -454,8 +454,6 @@ class DeskReporter:
     def _confirm_poll(self, peer: int, poll_id: int, now: float) -> None:
         session = self._sessions[peer]
         session.confirmed_poll_id, session.lacks_confirmation = poll_id, True
-        if session.confirmed_at == -math.inf:
-            self._report_delay_s = 0.0
         self._request_report(peer, now, -math.inf if session.is_urgent else session.confirmed_at)
 
     def _request_report(self, peer: int, now: float, last_at: float) -> None:
@@ -467,15 +465,14 @@ class DeskReporter:
     def _send_reports(self, now: float) -> None:
         radio, due_peers = self._radio, self._due_peers
         if all(radio.get_backlog_bytes(peer, Priority.CONTROL) for peer in due_peers):
-            self._report_deadline = now + REPORT_DELAY_S  # The last one may still wait.
+            self._report_deadline = now + REPORT_RETRY_S  # The last one may still wait.
             return
         sessions = self._sessions.items()
         peers = [peer for peer, item in sessions if peer in due_peers or item.lacks_confirmation]
         answers = [self._take_answer(peer, now) for peer in peers]
         payload = encode_report(self._build_report(now), answers)
         self._due_peers, self._reported_at, self._report_deadline = set(), now, math.inf
-        radio.multicast(peers, payload, Priority.CONTROL, now, delay_s=self._report_delay_s)
-        self._report_delay_s = REPORT_DELAY_S
+        radio.multicast(peers, payload, Priority.CONTROL, now)
 
     def _take_answer(self, peer: int, now: float) -> PollAnswer:
         session = self._sessions[peer]
