@@ -26,7 +26,7 @@ DEFAULT_RADIUS_M, DEFAULT_STRENGTH_CPS, DEFAULT_STATISTIC = 20.0, 10.0, 20.0
 
 
 class SourceCoder:
-    """A new first source is coded as if decision `sequence` of `region` had opened it at `time_s`."""
+    """The default source is one that decision `sequence` of `region` opens at `time_s`."""
 
     def __init__(self, region: int, sequence: int, time_s: int) -> None:
         radius, strength, statistic = map(
