@@ -42,9 +42,11 @@ from gammamesh.desk.credentials import (
     read_json,
 )
 from gammamesh.desk.geography import Geography
+from gammamesh.desk.incidents.operator_log import OperatorLog
 from gammamesh.desk.mirror.decision_mirror import Mirror
 from gammamesh.desk.patrol_links import LinkSigner
 from gammamesh.desk.store.database import open_store
+from gammamesh.desk.types.limits import KnownSourceLimits
 from gammamesh.model.config import Config
 from gammamesh.model.config.desk import DeskConfig
 from gammamesh.model.decision import Decision
@@ -68,14 +70,21 @@ WARM_UP_S = 10
 
 
 class Traffic:
-    """Sources pass through the regions on the roads, and nobody answers their incidents."""
+    """Sources pass through the regions on the roads, and nobody answers their incidents.
 
-    def __init__(self, layouts, decisions_per_s: float) -> None:
+    `known_count` other regions have a source that stands.
+    """
+
+    def __init__(self, layouts, decisions_per_s: float, known_count: int) -> None:
         self._layouts = layouts
         self.logs = {item.region: [build_decision(item, 1, 100, None)] for item in layouts}
         self._roads = random.sample(range(len(layouts)), int(ROAD_REGION_SHARE * len(layouts)))
         self._active_count = min(int(UPDATE_INTERVAL_S * decisions_per_s), len(self._roads) - 1)
         self._active_regions: list[int] = []
+        for region in random.sample(sorted(self.logs.keys() - self._roads), known_count):
+            decision = build_decision(layouts[region], 2, int(time.time()), f"{region}-2")
+            self.logs[region].append(decision)
+        self.known_sources = [log[1].sources[0] for log in self.logs.values() if log[1:]]
 
     def build_next_decision(self, time_s: int) -> Decision:
         regions = self._active_regions
@@ -100,13 +109,19 @@ class Traffic:
             log.append(decision)
 
 
-async def write_logs(plan: ProcessPlan, directory: Path, logs: dict[int, list[Decision]]) -> None:
+async def write_logs(plan: ProcessPlan, directory: Path, traffic: Traffic) -> None:
+    logs = traffic.logs
     store = open_store(directory, f"{plan.deployment_id}/desk", len(logs))
     mirror = Mirror(store, Geography(plan.desk.layouts, None), SiteClock(), lambda _: None)
     writer = asyncio.create_task(mirror.run_writer())
     for decision in itertools.chain(*logs.values()):
         mirror.handle_decision(decision, 0.0)
     await mirror.wait_for_commit(timeout_s=600)
+    log = OperatorLog(store, 0, [])
+    for source in traffic.known_sources:
+        fields = {"x_m": source.x_m, "y_m": source.y_m, "radius_m": 40, "max_strength_cps": 10}
+        limits = KnownSourceLimits(name=source.incident, expires_at=4e9, **fields)
+        await log.append("known_source", "", "Operator 1", source.incident, limits=limits)
     writer.cancel()
     store.close()
 
@@ -227,6 +242,7 @@ async def measure_desk(
 def main(
     detector_count: Annotated[int, typer.Option("--detectors", min=1000)] = 50_000,
     incident_count: Annotated[int, typer.Option("--incidents", help="Open at the start.")] = 750,
+    known_count: Annotated[int, typer.Option("--known-sources")] = 0,
     console_count: Annotated[int, typer.Option("--consoles")] = 20,
     phone_count: Annotated[int, typer.Option("--phones")] = 200,
     desk_count: Annotated[int, typer.Option("--desks", min=1, max=2)] = 2,
@@ -253,7 +269,7 @@ def main(
         assign_endpoint=lambda name, role: (LOOPBACK, allocator.allocate_port(socket.SOCK_DGRAM)),
         nonce_source=os.urandom,
     ).processes
-    traffic = Traffic(desk_plans[0].desk.layouts, decisions_per_s)
+    traffic = Traffic(desk_plans[0].desk.layouts, decisions_per_s, known_count)
     traffic.add_history(incident_count, decisions_per_s)
     is_busy, publish_times = context.Event(), context.RawArray("d", RING_SIZE * len(traffic.logs))
     with tempfile.TemporaryDirectory() as name, ExitStack() as stack:
@@ -267,7 +283,7 @@ def main(
             plan = msgspec.structs.replace(plan, desk=msgspec.structs.replace(plan.desk, crs=CRS))
             write_record(get_plan_path(directory, plan.name), plan)
             (data_directory := directory / f"data-{plan.name}").mkdir()
-            asyncio.run(write_logs(plan, data_directory, traffic.logs))
+            asyncio.run(write_logs(plan, data_directory, traffic))
             command = [*GAMMAMESH_COMMAND, "desk", "--plan", directory, "--name", plan.name]
             command += ["--data", data_directory, "--credentials", directory, "--port", str(port)]
             command += [f"--peer=http://{LOOPBACK}:{item}" for item in http_ports if item != port]
