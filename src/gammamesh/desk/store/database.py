@@ -179,7 +179,10 @@ class DeskStore:
         self._reserved_ids: set[str] = set()
         self._overdue_reserve_write: Future[None] | None = None
         self._unwritten: Rows = {}
-        self._running_commit_count = 0
+        self._commits: set[asyncio.Task[str | None]] = set()
+        """At most two: one that runs, and `_next_commit`."""
+        self._next_commit: asyncio.Task[str | None] | None = None
+        self._commit_lock = asyncio.Lock()
         self.write_error: str | None = None
         self.backup_time: float | None = None
         with file.close_on_error():
@@ -420,7 +423,7 @@ class DeskStore:
         await self._write({(MARK_DELIVERED, key): ()})
 
     async def retry_writes(self) -> None:
-        while self.write_error is not None and not self._running_commit_count:
+        while self.write_error is not None and not self._commits:
             if not await self._flush():
                 return await self._reserve_records()
             if not self._unwritten:
@@ -505,27 +508,35 @@ class DeskStore:
         self.write_error = error
 
     async def _flush(self) -> bool:
-        """Return whether the unwritten rows were committed within WRITE_TIMEOUT_S."""
-        rows = dict(self._unwritten)
+        """Return whether the unwritten rows were committed within WRITE_TIMEOUT_S.
 
-        def finish_commit(future: "asyncio.Future[str | None]") -> None:
-            self._running_commit_count -= 1
-            if future.exception() is None and future.result() is None:
-                self._unwritten = {
-                    key: row for key, row in self._unwritten.items() if row is not rows.get(key)
-                }
-
-        commit = asyncio.wrap_future(self._write_executor.submit(self._try_commit, rows))
-        self._running_commit_count += 1
-        commit.add_done_callback(finish_commit)
+        All who call during one commit share the next, so nobody waits for more than two.
+        """
+        if (commit := self._next_commit) is None or commit.done():
+            commit = self._next_commit = asyncio.create_task(self._commit_unwritten())
+            self._commits.add(commit)
+            commit.add_done_callback(self._commits.discard)
         await asyncio.wait([commit], timeout=WRITE_TIMEOUT_S)
         error = commit.result() if commit.done() else f"a write took over {WRITE_TIMEOUT_S:g} s"
         if error is not None:
             self._set_write_error(error)
         return error is None
 
+    async def _commit_unwritten(self) -> str | None:
+        async with self._commit_lock:
+            self._next_commit, rows = None, dict(self._unwritten)
+            error = await asyncio.wrap_future(self._write_executor.submit(self._try_commit, rows))
+            if error is None:
+                self._unwritten = {
+                    key: row for key, row in self._unwritten.items() if row is not rows.get(key)
+                }
+        return error
+
     async def _write(self, rows: Rows) -> None:
-        self._unwritten.update(rows)
+        for key, row in rows.items():
+            # As in the database, the first row with such a key stands.
+            if not (key in self._unwritten and key[0].startswith("INSERT OR IGNORE")):
+                self._unwritten[key] = row
         if self.write_error is None:
             await self._flush()
 
