@@ -24,7 +24,11 @@ from gammamesh.desk.types.revisions import REGION_HANDOVER_S
 from gammamesh.runtime.clock import SiteClock
 
 TICK_INTERVAL_S = 0.5
+MIN_PAUSE_S = 0.1
+"""Between two updates, each of which looks at every open incident."""
 RENEWAL_CHECK_INTERVAL_S = 60.0
+BATCH_SIZE = 16
+"""Of the incidents that share a commit, and that an update checks for a renewal."""
 
 
 class Announcer:
@@ -51,6 +55,7 @@ class Announcer:
         self._start_records = list(record_simulation_end(notifications, log))
         self._lock = asyncio.Lock()
         self._renewal_time = time.monotonic()
+        self._renewal_ids: list[str] = []
         log.listeners.append(self._handle_records)
 
     async def run(self) -> None:
@@ -58,14 +63,17 @@ class Announcer:
         while True:
             revision = changed.revision
             await self.update_and_announce()
-            await changed.wait_for_change(revision, TICK_INTERVAL_S)
+            await asyncio.sleep(MIN_PAUSE_S)
+            await changed.wait_for_change(revision, TICK_INTERVAL_S - MIN_PAUSE_S)
 
     async def update_and_announce(self) -> None:
         """Apply and announce what no request causes, such as escalations and renewals."""
         await self._supervisor.update_incidents()
-        if time.monotonic() >= self._renewal_time:
+        if time.monotonic() >= self._renewal_time and not self._renewal_ids:
             self._renewal_time = time.monotonic() + RENEWAL_CHECK_INTERVAL_S
-            self._unannounced_ids.update(self._projection.open_incidents)
+            self._renewal_ids = list(self._projection.open_incidents)
+        self._unannounced_ids.update(self._renewal_ids[-BATCH_SIZE:])
+        del self._renewal_ids[-BATCH_SIZE:]
         await self.announce_changes()
 
     async def announce_changes(self) -> None:
@@ -73,20 +81,28 @@ class Announcer:
             await self._log.merge(self._start_records)
             self._unannounced_ids |= self._simulated_ids
             self._simulated_ids = set()
-            for incident_id in sorted(self._unannounced_ids):
-                if (entry := self._projection.entries.get(incident_id)) is None:
-                    self._unannounced_ids.discard(incident_id)
-                    continue
-                was_simulated = self._was_simulated(entry)
-                if was_simulated and entry.evidence.is_active:
-                    self._simulated_ids.add(incident_id)  # It can become real without a decision.
-                announcement = self._outbox.prepare_announcement(entry, was_simulated)
-                status = self._build_status(entry, announcement)
-                if find_deferral_reason(status) is None:
-                    self._unannounced_ids.discard(incident_id)
-                    if not self._is_closed_history(status):
-                        await self._outbox.announce_changes(announcement)
+            # An incident of which no receiver has heard goes first.
+            find_latest = self._outbox.find_latest_notification
+            ids = sorted(self._unannounced_ids, key=lambda key: (bool(find_latest(key)), key))
+            for start in range(0, len(ids), BATCH_SIZE):
+                batch = map(self._take_announcement, ids[start : start + BATCH_SIZE])
+                await self._outbox.announce_changes(*filter(None, batch))
             await self._outbox.store_attention_times(self._projection.attention_times)
+
+    def _take_announcement(self, incident_id: str) -> Announcement | None:
+        """Return None if it needs none, or if it is deferred and so stays unannounced."""
+        if (entry := self._projection.entries.get(incident_id)) is None:
+            self._unannounced_ids.discard(incident_id)
+            return None
+        was_simulated = self._was_simulated(entry)
+        if was_simulated and entry.evidence.is_active:
+            self._simulated_ids.add(incident_id)  # It can become real without a decision.
+        announcement = self._outbox.prepare_announcement(entry, was_simulated)
+        status = self._build_status(entry, announcement)
+        if find_deferral_reason(status) is not None:
+            return None
+        self._unannounced_ids.discard(incident_id)
+        return None if self._is_closed_history(status) else announcement
 
     def request_repeats(self, incident_ids: Iterable[str]) -> None:
         """Have the next `announce_changes` repeat the state of those that have been announced."""

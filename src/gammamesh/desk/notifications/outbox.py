@@ -161,14 +161,16 @@ class Outbox:
         if changes := {key: times.get(key) for key, _ in previous.items() ^ times.items()}:
             await self._store.write_attention_times(changes)
 
-    async def announce_changes(self, announcement: Announcement) -> None:
-        incident_id = announcement.incident.incident
-        history = self._list_history(incident_id, announcement.is_exercise)
+    async def announce_changes(self, *announcements: Announcement) -> None:
+        """Store the due notifications of different incidents in one transaction."""
         built: list[tuple[Notification, NotificationPayload]] = []
-        for event in self.list_due_events(announcement):
-            built.append(self._build_notification(announcement, event, history, is_first=not built))
-            history.append(built[-1][0])
-        self.repeated_ids.discard(incident_id)
+        for announcement in announcements:
+            incident_id = announcement.incident.incident
+            history = self._list_history(incident_id, announcement.is_exercise)
+            for index, event in enumerate(self.list_due_events(announcement)):
+                built.append(self._build_notification(announcement, event, history, not index))
+                history.append(built[-1][0])
+            self.repeated_ids.discard(incident_id)
         if not built:
             return
         await self._store.append_notifications(
@@ -181,7 +183,7 @@ class Outbox:
             self._index_notification(notification)
             if notification.is_sent:
                 self.pending_keys.append(notification.key)
-        self._delivery_times[incident_id] = time.time()
+            self._delivery_times[notification.incident] = time.time()
         self.changed.notify()
 
     def _add_patrol_url(self, payload: NotificationPayload) -> NotificationPayload:
