@@ -210,6 +210,7 @@ class Desk:
                 options.tak_tls_context,
                 f"gammamesh.{options.deployment_id}.desk-{plan.desk_index}",
                 self.supervisor.changed,
+                self.incidents.open_incidents,
                 self._read_markers,
                 self._build_last_marker,
             )
@@ -336,16 +337,16 @@ class Desk:
         link = PatrolLink(incident_id, int(time.time()) + LINK_LIFETIME_S)
         return url and self.links.build_url(url, link)
 
-    def _read_markers(self) -> dict[str, Marker | None]:
+    def _read_markers(self, incident_ids: Iterable[str]) -> dict[str, Marker | None]:
         """Both desks move the same markers, so one that is behind would move them back."""
         sequences, peers = self.list_sequences(), self.peers
         return {
-            incident_id: None
+            incident.incident: None
             if (incident.state == "active" and not self._has_current_state(incident.regions))
             or not all(peer.is_checked for peer in peers)
             or self._is_answering_peer_ahead(sequences, incident.regions)
             else self._build_marker(incident)
-            for incident_id, incident in self.incidents.open_incidents.items()
+            for incident in map(self.incidents.open_incidents.__getitem__, incident_ids)
         }
 
     def _build_last_marker(self, incident_id: str) -> Marker | None:

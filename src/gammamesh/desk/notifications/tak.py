@@ -5,26 +5,41 @@ The sender holds no queue: each connection starts with the current state of ever
 
 import asyncio
 import contextlib
+import math
 import socket
 import ssl
 import time
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterable, Mapping
+from typing import NamedTuple
 from urllib.parse import urlsplit
 
 from gammamesh.desk.change_signal import ChangeSignal
 from gammamesh.desk.notifications.cot import END_LIFETIME_S, Marker, encode_marker, encode_ping
+from gammamesh.desk.types.schema import Incident
 from gammamesh.runtime.logs import log_event
 
 RENEWAL_INTERVAL_S = 4.0
 """Each renewal also pings, so a server that has restarted without closing resets the socket."""
-POLL_INTERVAL_S = 0.5
+POLL_INTERVAL_S, MIN_PAUSE_S = 0.5, 0.05
+CHECK_INTERVAL_S = 1.0
+"""Of a marker whose incident has not changed. It also depends on its region and the peers."""
+BATCH_SIZE = 16
+"""A marker takes about 0.2 ms, during which the radio link waits."""
 RECONNECT_INTERVAL_S = 1.0
 CONNECT_TIMEOUT_S = 5.0
 SILENCE_TIMEOUT_S = 12.0
 READ_SIZE = 1 << 16
 
-MarkerReader = Callable[[], Mapping[str, Marker | None]]
-"""Returns the open incidents' markers by id; None for one of which a peer has a newer state."""
+MarkerReader = Callable[[Iterable[str]], Mapping[str, Marker | None]]
+"""Returns the markers of open incidents by id; None for one of which a peer has a newer state."""
+
+
+class MarkerCheck(NamedTuple):
+    """The `incident` that a connection last looked at. The times are monotonic."""
+
+    incident: Incident | None = None
+    next_time: float = -math.inf
+    renewal_time: float = -math.inf
 
 
 class TakSender:
@@ -39,6 +54,7 @@ class TakSender:
         tls_context: ssl.SSLContext | None,
         sender_uid: str,
         changed: ChangeSignal,
+        open_incidents: Mapping[str, Incident],
         read_markers: MarkerReader,
         build_last_marker: Callable[[str], Marker | None],
     ) -> None:
@@ -47,9 +63,11 @@ class TakSender:
         self._tls_context = tls_context
         self._sender_uid = sender_uid
         self._changed = changed
+        self._open_incidents = open_incidents
         self._read_markers = read_markers
         self._build_last_marker = build_last_marker
         self._sent_markers: dict[str, Marker] = {}
+        self._checks: dict[str, MarkerCheck] = {}
         self._does_server_answer = False
 
     async def run(self) -> None:
@@ -90,29 +108,56 @@ class TakSender:
             self._does_server_answer, self.last_error = True, None
 
     async def _send_events(self, writer: asyncio.StreamWriter) -> None:
-        renewed_at = None
+        pinged_at, self._checks = None, {}
         while True:
-            revision, events = self._changed.revision, []
-            is_renewal = renewed_at is None or time.monotonic() > renewed_at + RENEWAL_INTERVAL_S
-            if is_renewal:
-                if renewed_at is not None and not self._does_server_answer:
+            revision = self._changed.revision
+            if pinged_at is None or time.monotonic() > pinged_at + RENEWAL_INTERVAL_S:
+                if pinged_at is not None and not self._does_server_answer:
                     self.last_error = None
-                renewed_at = time.monotonic()
-                events.append(encode_ping(self._sender_uid, time.time()))
-            events += self._list_due_events(is_renewal)
-            writer.writelines(events)
-            async with asyncio.timeout(SILENCE_TIMEOUT_S):
-                await writer.drain()
-            await self._changed.wait_for_change(revision, POLL_INTERVAL_S)
+                pinged_at = time.monotonic()
+                await _write_events(writer, [encode_ping(self._sender_uid, time.time())])
+            due_ids = self._list_due_ids()
+            for start in range(0, len(due_ids), BATCH_SIZE):
+                await _write_events(writer, self._encode_due(due_ids[start : start + BATCH_SIZE]))
+            await asyncio.sleep(MIN_PAUSE_S)
+            await self._changed.wait_for_change(revision, POLL_INTERVAL_S - MIN_PAUSE_S)
 
-    def _list_due_events(self, is_renewal: bool) -> list[bytes]:
-        markers, events, now = self._read_markers(), [], time.time()
-        for incident_id, marker in markers.items():
-            if marker is not None and (is_renewal or marker != self._sent_markers.get(incident_id)):
-                self._sent_markers[incident_id] = marker
-                events.append(encode_marker(marker, now))
-        for incident_id in self._sent_markers.keys() - markers.keys():
-            sent_marker = self._sent_markers.pop(incident_id)
-            marker = self._build_last_marker(incident_id) or sent_marker
-            events.append(encode_marker(marker, now, END_LIFETIME_S))
+    def _list_due_ids(self) -> list[str]:
+        """Return the incidents that have changed or ended, and then those whose check is due."""
+        now, unchecked, changed_ids, checked_ids = time.monotonic(), MarkerCheck(), [], []
+        for incident_id, incident in self._open_incidents.items():
+            check = self._checks.get(incident_id, unchecked)
+            if check.incident is not incident:
+                changed_ids.append(incident_id)
+            elif check.next_time <= now:
+                checked_ids.append(incident_id)
+        ended_ids = {*self._sent_markers, *self._checks}.difference(self._open_incidents)
+        return [*changed_ids, *ended_ids, *checked_ids]
+
+    def _encode_due(self, incident_ids: list[str]) -> list[bytes]:
+        events, unix_time, now = [], time.time(), time.monotonic()
+        markers = self._read_markers(key for key in incident_ids if key in self._open_incidents)
+        for incident_id in incident_ids:
+            renewal_time = self._checks.pop(incident_id, MarkerCheck()).renewal_time
+            if incident_id not in markers:
+                if (sent_marker := self._sent_markers.pop(incident_id, None)) is not None:
+                    last_marker = self._build_last_marker(incident_id) or sent_marker
+                    events.append(encode_marker(last_marker, unix_time, END_LIFETIME_S))
+                continue
+            next_time = now + CHECK_INTERVAL_S
+            if (marker := markers[incident_id]) is not None:
+                if now >= renewal_time or marker != self._sent_markers.get(incident_id):
+                    self._sent_markers[incident_id], renewal_time = marker, now + RENEWAL_INTERVAL_S
+                    events.append(encode_marker(marker, unix_time))
+                next_time = min(next_time, renewal_time)
+            incident = self._open_incidents[incident_id]
+            self._checks[incident_id] = MarkerCheck(incident, next_time, renewal_time)
         return events
+
+
+async def _write_events(writer: asyncio.StreamWriter, events: list[bytes]) -> None:
+    """The event loop gets a turn even if the socket takes them at once."""
+    writer.writelines(events)
+    async with asyncio.timeout(SILENCE_TIMEOUT_S):
+        await writer.drain()
+    await asyncio.sleep(0)
