@@ -37,6 +37,9 @@ from gammamesh.protocol.codec.desk_messages import WitnessedCommits
 from gammamesh.runtime.clock import SiteClock
 
 SNAPSHOT_LIFETIME_S = 0.2
+RECORD_LIFETIME_S = 1.0
+MIN_REFRESH_COUNT, REFRESH_FRACTION = 100, 0.25
+"""Of the regions, whose records an expired snapshot rebuilds. The others only get new ages."""
 START_WAIT_S = 10.0
 FIRST_CONTACT_WAIT_FACTOR = 2.5
 """Times START_WAIT_S. A new site needs over 10 s for its first quorum, and clients wait 30 s."""
@@ -49,21 +52,21 @@ STATE_CODES = {state: code for code, state in enumerate(STATES)}
 class StatusSnapshot:
     """All regions' statuses, shared by the readers that ask until `expiry`.
 
-    `sequences` are those of the ordered logs, which the status of a lagging region exceeds.
+    `sequences` are those of the ordered logs, which the status of a lagging region exceeds. The
+    other arrays are by region too: each record's `encode_state`, and when it was built and expires.
     """
 
     statuses: list[RegionStatusRecord]
     sequences: RegionNumbers
     expiry: float
+    state_codes: NDArray[np.int64]
+    build_times: NDArray[np.float64]
+    expiries: NDArray[np.float64]
     stale_regions: set[int] = field(default_factory=set)
 
     @functools.cached_property
     def json(self) -> bytes:
         return msgspec.json.encode(self.statuses)
-
-    @functools.cached_property
-    def state_codes(self) -> NDArray[np.int64]:
-        return np.array([encode_state(status) for status in self.statuses])
 
 
 def encode_state(status: RegionStatusRecord) -> int:
@@ -127,7 +130,10 @@ class RegionStatusCache:
         self.outages = OutageTracker(
             self._started_at, self.evidence_times_s, self._stored_unwatched
         )
-        self._snapshot = StatusSnapshot([], mirror.sequences.copy(), -math.inf)
+        times = np.full(len(plan.layouts), -math.inf)
+        codes = np.zeros(len(plan.layouts), np.int64)
+        self._snapshot = StatusSnapshot([], mirror.sequences.copy(), -math.inf, codes, times, times)
+        self._aged_at = -math.inf
         self.adopt_previews()
 
     def is_current(self, region: int) -> bool:
@@ -329,23 +335,26 @@ class RegionStatusCache:
         """Return a snapshot that no decision has overtaken and in which no verdict has expired."""
         await self._mirror.wait_for_commit()
         now, snapshot = self._clock.get_now(), self._snapshot
-        if now < snapshot.expiry:
-            regions = np.flatnonzero(snapshot.sequences != self._mirror.sequences).tolist()
-            regions += snapshot.stale_regions
-            if not regions:
-                return snapshot
-            statuses, expiry = list(snapshot.statuses), snapshot.expiry
-        else:
-            regions = list(range(len(self._plan.layouts)))
-            statuses, expiry = [], now + SNAPSHOT_LIFETIME_S
-        for region in regions:
+        is_due = (snapshot.expiries <= now) | (snapshot.sequences != self._mirror.sequences)
+        is_due[list(snapshot.stale_regions)] = True
+        if now < snapshot.expiry and not is_due.any():
+            return snapshot
+        statuses, expiry = list(snapshot.statuses), snapshot.expiry
+        if now >= expiry:
+            count = max(MIN_REFRESH_COUNT, math.ceil(REFRESH_FRACTION * len(is_due)))
+            is_due[np.argsort(snapshot.expiries)[:count]] = True
+            elapsed_s = (now - np.maximum(snapshot.build_times, self._aged_at)).tolist()
+            for region in np.flatnonzero(~is_due).tolist():
+                statuses[region] = _advance_ages(statuses[region], elapsed_s[region])
+            expiry, self._aged_at = now + SNAPSHOT_LIFETIME_S, now
+        codes, expiries = snapshot.state_codes.copy(), snapshot.expiries.copy()
+        for region in np.flatnonzero(is_due).tolist():
             status = self._build_record(region, now)
             statuses[region : region + 1] = [status]
-            if status.verdict is not Verdict.UNDECIDED:
-                expiry = min(expiry, now + CONFIRMATION_LIFETIME_S - (status.confirmed_age_s or 0))
-            if status.verdict is Verdict.CLEAR:
-                expiry = min(expiry, now + MAX_CLEAR_EVIDENCE_AGE_S - (status.evidence_age_s or 0))
-        self._snapshot = StatusSnapshot(statuses, self._mirror.sequences.copy(), expiry)
+            codes[region], expiries[region] = encode_state(status), now + _get_lifetime_s(status)
+        build_times = np.where(is_due, now, snapshot.build_times)
+        sequences = self._mirror.sequences.copy()
+        self._snapshot = StatusSnapshot(statuses, sequences, expiry, codes, build_times, expiries)
         return self._snapshot
 
     def list_link_statuses(self) -> list[RegionStatus]:
@@ -437,6 +446,25 @@ class RegionStatusCache:
             return reported_age_s
         age_s = time_s - self.evidence_times_s.get(region, math.inf)
         return age_s if age_s >= 0 else None
+
+
+def _get_lifetime_s(status: RegionStatusRecord) -> float:
+    """A verdict must not outlast its confirmation, nor `clear` its evidence."""
+    lifetime_s = RECORD_LIFETIME_S
+    if status.verdict is not Verdict.UNDECIDED:
+        lifetime_s = min(lifetime_s, CONFIRMATION_LIFETIME_S - (status.confirmed_age_s or 0))
+    if status.verdict is Verdict.CLEAR:
+        lifetime_s = min(lifetime_s, MAX_CLEAR_EVIDENCE_AGE_S - (status.evidence_age_s or 0))
+    return lifetime_s
+
+
+def _advance_ages(status: RegionStatusRecord, elapsed_s: float) -> RegionStatusRecord:
+    evidence_s, confirmed_s = status.evidence_age_s, status.confirmed_age_s
+    return msgspec.structs.replace(
+        status,
+        evidence_age_s=None if evidence_s is None else _round_age(evidence_s + elapsed_s),
+        confirmed_age_s=None if confirmed_s is None else _round_age(confirmed_s + elapsed_s),
+    )
 
 
 def _is_less_covered(coverage: Decision | EngineHealth, decision: Decision) -> bool:
