@@ -203,7 +203,6 @@ def test_a_starting_desk_names_no_node_until_its_region_is_overdue(desk, monkeyp
     def get_health():
         return desk.get_json("/api/overview")["health"]
 
-    monkeypatch.setattr("gammamesh.desk.api.overview.HEALTH_LIFETIME_S", 0)
     with monkeypatch.context() as patch:
         for name in "START_TIMEOUT_S", "UNCONFIRMED_TIMEOUT_S":
             patch.setattr(f"gammamesh.desk.mirror.outages.{name}", 1e6)

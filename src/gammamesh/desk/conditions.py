@@ -3,7 +3,7 @@
 import itertools
 import math
 from collections import defaultdict
-from collections.abc import Collection, Iterator, Sequence
+from collections.abc import Collection, Iterable, Iterator, Sequence
 from typing import get_args
 
 from gammamesh.desk.types.schema import (
@@ -46,17 +46,34 @@ MAX_NAMED_NODE_COUNT = 10
 MIN_SHOWN_SLOW_FRACTION = 0.005
 
 
+class IncidentConditions:
+    """Describes each version of an incident once."""
+
+    def __init__(self, instruction: str) -> None:
+        self._instruction = instruction
+        self._described: dict[str, tuple[Incident, Condition]] = {}
+
+    def list_conditions(self, incidents: Iterable[Incident]) -> list[Condition]:
+        previous, self._described = self._described, {}
+        for incident in incidents:
+            pair = previous.get(incident.incident)
+            if pair is None or pair[0] is not incident:
+                pair = incident, _describe_incident(incident, self._instruction)
+            self._described[incident.incident] = pair
+        return [condition for _, condition in self._described.values()]
+
+
 def build_site_attention(
     incidents: Sequence[Incident],
     statuses: Sequence[RegionStatusRecord],
     problems: Sequence[str],
     acknowledged_regions: Collection[int],
-    instruction: str,
+    incident_conditions: IncidentConditions,
 ) -> SiteAttention:
     """`incidents` are the open ones in order of danger. `problems` are the desk's own."""
     covered, slow, blind = _average_fractions(statuses)
     conditions = [
-        *(_describe_incident(item, instruction) for item in incidents if not _is_explained(item)),
+        *incident_conditions.list_conditions(itertools.filterfalse(_is_explained, incidents)),
         *_describe_unwatched(
             [item for item in statuses if item.is_unwatched], acknowledged_regions
         ),

@@ -12,7 +12,7 @@ from pathlib import Path
 
 from msgspec import structs
 
-from gammamesh.desk.conditions import build_site_attention
+from gammamesh.desk.conditions import IncidentConditions, build_site_attention
 from gammamesh.desk.credentials import Credentials, derive_signing_secret
 from gammamesh.desk.geocoder import ReverseGeocoder
 from gammamesh.desk.geography import Geography
@@ -182,6 +182,7 @@ class Desk:
             wake_link,
             lambda: any(peer.last_error is not None for peer in self.peers),
         )
+        self._conditions = IncidentConditions(config.desk.instruction)
         self.rejections = RejectionTotals()
         self.coverage = CoverageCache(plan.layouts, config.detection)
         credentials = options.credentials
@@ -390,7 +391,7 @@ class Desk:
             statuses,
             self.list_problems(),
             self.statuses.outages.acknowledged_regions,
-            self.config.desk.instruction,
+            self._conditions,
         )
 
     def list_unverified(self) -> list[UnverifiedRecord]:

@@ -102,7 +102,7 @@ async def get_overview_changes(
     """The overview without what is unchanged. An unknown `since` yields all of it."""
     await desk.supervisor.changed.wait_for_change(revision, OVERVIEW_WAIT_S)
     overview = await request.app.state.overview_cache.read_overview()
-    return build_json_response(request.app.state.overview_versions.build_changes(overview, since))
+    return build_json_response(request.app.state.overview_versions.encode_changes(overview, since))
 
 
 @router.get("/api/health", **describe_route(DeskHealth))

@@ -1,12 +1,16 @@
 """Everything that the console's main screen shows, as one document shared by all consoles."""
 
+import asyncio
 import math
 import operator
 import time
+from typing import NamedTuple
 
 import msgspec
+import numpy as np
 
 from gammamesh.desk.api.health import build_region_health, list_impaired_nodes
+from gammamesh.desk.link.status import RegionStatus
 from gammamesh.desk.mirror.statuses import StatusSnapshot
 from gammamesh.desk.service import Desk
 from gammamesh.desk.types.schema import (
@@ -22,7 +26,8 @@ from gammamesh.desk.types.schema import (
 )
 from gammamesh.model.decision import Cause, Reason, Verdict
 
-HEALTH_LIFETIME_S = 1.0
+PAUSE_FACTOR, MAX_PAUSE_S = 10.0, 0.5
+"""A build is followed by a pause of this many times its duration, however much changes."""
 
 
 class RegionRow(msgspec.Struct, array_like=True, gc=False):
@@ -59,6 +64,16 @@ class HealthSummary(msgspec.Struct):
     unreported_regions: list[int]
 
 
+class RegionSummary(NamedTuple):
+    """A region's part of a `HealthSummary`, and the `inputs` that it was derived from."""
+
+    inputs: tuple[object, ...]
+    rain_fraction: float
+    coverage_version: int
+    silent_detectors: list[str] | None
+    impaired_nodes: list[str]
+
+
 class Overview(msgspec.Struct, kw_only=True):
     """`revision` changes with every decision, record and restart. `regions` is indexed by region.
 
@@ -93,8 +108,9 @@ class OverviewCache:
         self._overview: Overview | None = None
         self._data: bytes | None = None
         self._health = HealthSummary([], [], [], [], [])
-        self._health_expiry = -math.inf
-        self._blind_regions: list[int] = []
+        self._summaries: dict[int, RegionSummary] = {}
+        self._summary_times = np.full(len(desk.plan.layouts), -math.inf)
+        self._next_build_time = -math.inf
 
     async def read_json(self) -> bytes:
         overview = await self.read_overview()
@@ -102,12 +118,19 @@ class OverviewCache:
         return self._data
 
     async def read_overview(self) -> Overview:
-        """Return the same object until one of its inputs changes."""
-        desk = self._desk
-        snapshot = await desk.statuses.read_snapshot()
-        revision = desk.supervisor.changed.revision
-        inputs = snapshot, revision, desk.log.replicated_count
-        if self._overview is None or self._inputs != inputs:
+        """Return the same object until one of its inputs changes.
+
+        A reader waits out the pause after a build, and so never misses a change before its call.
+        """
+        desk, earlier = self._desk, self._overview
+        inputs = await self._read_inputs()
+        if self._inputs != inputs and (pause_s := self._next_build_time - time.monotonic()) > 0:
+            earlier = self._overview
+            await asyncio.sleep(pause_s)
+            if self._overview is earlier:
+                inputs = await self._read_inputs()
+        if self._overview is None or (self._overview is earlier and self._inputs != inputs):
+            started_at, (snapshot, revision, _) = time.monotonic(), inputs
             self._inputs, self._data = inputs, None
             unreplicated_ids = desk.log.list_unreplicated_ids()
             unreplicated_ids += desk.attachments.list_unreplicated_ids()
@@ -130,7 +153,13 @@ class OverviewCache:
                 late_record_ids=[item.overruled.id for item in desk.logins.late_actions],
                 session_revision=desk.logins.count_identity_records(),
             )
+            now = time.monotonic()
+            self._next_build_time = now + min(PAUSE_FACTOR * (now - started_at), MAX_PAUSE_S)
         return self._overview
+
+    async def _read_inputs(self) -> tuple[StatusSnapshot, int, int]:
+        snapshot = await self._desk.statuses.read_snapshot()
+        return snapshot, self._desk.supervisor.changed.revision, self._desk.log.replicated_count
 
     def _build_row(self, status: RegionStatusRecord) -> RegionRow:
         row = RegionRow(*get_row_fields(status))
@@ -139,25 +168,41 @@ class OverviewCache:
         return row
 
     def _summarize_health(self, snapshot: StatusSnapshot) -> HealthSummary:
-        blind_regions = [item.region for item in snapshot.statuses if item.blind_fraction == 1]
-        if time.monotonic() < self._health_expiry and blind_regions == self._blind_regions:
-            return self._health
-        self._blind_regions = blind_regions
-        summary = HealthSummary([], [], [], [], [])
-        impaired_nodes: set[str] = set()
-        for region, status in enumerate(self._desk.statuses.list_link_statuses()):
-            record = build_region_health(self._desk.plan, region, status)
-            summary.rain_fractions.append(round(record.rain_fraction, 2) * record.is_current)
-            summary.coverage_versions.append(
-                self._desk.build_conditions(snapshot.statuses[region]).get_version()
+        """Only a region whose record was rebuilt is looked at, and few of those have changed."""
+        is_changed = False
+        for region in np.flatnonzero(snapshot.build_times != self._summary_times).tolist():
+            previous, record = self._summaries.get(region), snapshot.statuses[region]
+            status = self._desk.get_link_status(region)
+            inputs = (
+                *(status.current_health, status.leader_rank, status.answering_ranks),
+                *(status.confirmed_age_s is None, record.is_unwatched),
+                *(record.covered_fraction, record.blind_fraction),
             )
-            if record.is_current:
-                summary.silent_detectors += record.silent_detectors
-            else:
-                summary.unreported_regions.append(region)
-            # A desk that has just started has yet to ask each node.
-            if status.confirmed_age_s is not None or snapshot.statuses[region].is_unwatched:
-                impaired_nodes.update(list_impaired_nodes(record))
-        summary.impaired_nodes = sorted(impaired_nodes)
-        self._health, self._health_expiry = summary, time.monotonic() + HEALTH_LIFETIME_S
-        return summary
+            if previous is None or previous.inputs != inputs:
+                self._summaries[region] = self._summarize_region(record, status, inputs)
+                is_changed |= previous is None or previous[1:] != self._summaries[region][1:]
+        self._summary_times = snapshot.build_times
+        if is_changed:
+            items = self._summaries.values()
+            self._health = HealthSummary(
+                [item.rain_fraction for item in items],
+                [item.coverage_version for item in items],
+                [name for item in items for name in item.silent_detectors or ()],
+                sorted({name for item in items for name in item.impaired_nodes}),
+                [region for region, item in enumerate(items) if item.silent_detectors is None],
+            )
+        return self._health
+
+    def _summarize_region(
+        self, record: RegionStatusRecord, status: RegionStatus, inputs: tuple[object, ...]
+    ) -> RegionSummary:
+        health = build_region_health(self._desk.plan, record.region, status)
+        # A desk that has just started has yet to ask each node.
+        has_asked = status.confirmed_age_s is not None or record.is_unwatched
+        return RegionSummary(
+            inputs,
+            round(health.rain_fraction, 2) * health.is_current,
+            self._desk.build_conditions(record).get_version(),
+            health.silent_detectors if health.is_current else None,
+            list_impaired_nodes(health) if has_asked else [],
+        )

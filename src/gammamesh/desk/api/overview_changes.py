@@ -13,6 +13,7 @@ from gammamesh.desk.types.schema import Incident
 
 FIRST_VERSION_BITS = 52
 """JavaScript's integers are exact below 2**53."""
+MAX_SHARED_ANSWER_COUNT = 8
 
 Value = TypeVar("Value")
 
@@ -43,13 +44,21 @@ class OverviewVersions:
         self._overview: Overview | None = None
         self._fields: dict[str, Versioned[msgspec.Raw]] = {}
         self._incidents: dict[str, Versioned[Incident]] = {}
+        self._answers: dict[int, bytes] = {}
 
-    def build_changes(self, overview: Overview, since: int) -> OverviewChanges:
-        """`overview` must be the newest one."""
+    def encode_changes(self, overview: Overview, since: int) -> bytes:
+        """`overview` must be the newest one. Consoles that hold one version share the answer."""
         if overview is not self._overview:
             self._add_version(overview)
         if not self._first_version < since <= self._version:
             since = self._first_version
+        if (answer := self._answers.get(since)) is None:
+            answer = msgspec.json.encode(self._build_changes(overview, since))
+            if len(self._answers) < MAX_SHARED_ANSWER_COUNT:
+                self._answers[since] = answer
+        return answer
+
+    def _build_changes(self, overview: Overview, since: int) -> OverviewChanges:
         fields: dict[str, Any] = {
             name: item.value for name, item in self._fields.items() if item.version > since
         }
@@ -62,7 +71,7 @@ class OverviewVersions:
         return OverviewChanges(self._version, fields)
 
     def _add_version(self, overview: Overview) -> None:
-        self._overview = overview
+        self._overview, self._answers = overview, {}
         self._version += 1
         self._fields = {
             name: self._track_value(self._fields.get(name), msgspec.Raw(msgspec.json.encode(value)))
