@@ -33,10 +33,13 @@ class Geography:
             except DatumError as error:
                 # A stored plan, or a host without a grid: alarms matter more than their degrees.
                 log_event("degrees_unavailable", message=str(error))
+        self.convert_to_degrees = functools.lru_cache(16384)(self._convert_to_degrees)
         self.find_nearest_detectors = functools.lru_cache(4096)(self._find_nearest_detectors)
         self.find_observing_regions = functools.cache(self._find_observing_regions)
 
-    def convert_to_degrees(self, x_m: float, y_m: float) -> tuple[float, float] | tuple[None, None]:
+    def _convert_to_degrees(
+        self, x_m: float, y_m: float
+    ) -> tuple[float, float] | tuple[None, None]:
         """Return WGS 84 (latitude, longitude), or (None, None) without a usable CRS."""
         if self.transformer is None:
             return None, None

@@ -36,6 +36,7 @@ from gammamesh.desk.api.overview import OverviewCache
 from gammamesh.desk.api.overview_changes import OverviewVersions
 from gammamesh.desk.api.parameters import check_query_parameters
 from gammamesh.desk.api.support import schema_components
+from gammamesh.desk.api.turn_queue import TurnQueue
 from gammamesh.desk.client import VERSION_HEADER
 from gammamesh.desk.documents.attached_spectra import SpectrumCache
 from gammamesh.desk.service import Desk
@@ -121,10 +122,13 @@ def build_application(desk: Desk) -> ASGIApp:
     application.state.buffered_upload_size = 0
     application.state.overview_cache = OverviewCache(desk)
     application.state.overview_versions = OverviewVersions()
+    application.state.heartbeat_queue = TurnQueue(patrol.MAX_HEARTBEAT_DELAY_S)
+    # Routes are matched in this order, and the first two modules get nearly all requests.
     for module in (
+        patrol,
+        console,
         regions,
         evidence,
-        console,
         exercise,
         incidents,
         operations,
@@ -134,7 +138,6 @@ def build_application(desk: Desk) -> ASGIApp:
         logins,
         sessions,
         dispatches,
-        patrol,
         attachments,
         packages,
         reports,

@@ -30,6 +30,8 @@ from gammamesh.desk.types.text import Text
 PATH_PREFIX = "/api/patrol"
 MAX_REPORT_COUNT = 200
 UPDATE_WAIT_S = 1.0
+MAX_HEARTBEAT_DELAY_S = 3.0
+"""Of an answer without news, at an overloaded desk. A phone gives up after 8 s."""
 MIN_RECORDED_DELAY_S = 5.0
 
 router = APIRouter(prefix=PATH_PREFIX, tags=["patrol"])
@@ -159,6 +161,7 @@ Reporter = Annotated[PatrolAuthor, Depends(authorize_report)]
 @router.get("", **describe_route(PatrolView))
 async def get_patrol_view(
     author: Patrol,
+    request: Request,
     updated_at: Annotated[float, Query(description="Wait up to 1 s for another value.")] = -1,
 ) -> Response:
     """The link's incident. 410 says why the link has expired."""
@@ -168,7 +171,9 @@ async def get_patrol_view(
         entry = desk.incidents.find_entry(link.incident)
         return entry is None or entry.incident.updated_at != updated_at
 
-    await desk.supervisor.changed.wait_until(is_updated, UPDATE_WAIT_S)
+    changed = desk.supervisor.get_incident_signal(link.incident)
+    await changed.wait_until(is_updated, UPDATE_WAIT_S)
+    await request.app.state.heartbeat_queue.wait_for_turn(changed, is_updated)
     incident = author.require_incident()
     dispatch = find_dispatch_record(incident, link.dispatch, "dispatch")
     found = incident.identification

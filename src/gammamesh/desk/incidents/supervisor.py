@@ -5,6 +5,7 @@ import math
 import time
 from collections.abc import Iterable, Mapping, Sequence
 from typing import Protocol
+from weakref import WeakValueDictionary
 
 from msgspec import structs
 
@@ -78,6 +79,7 @@ class IncidentSupervisor:
         self._refetch_deadline = time.monotonic() + self._escalation_s
         self.unannounced_ids: set[str] = set()
         self._uncorrected_ids: set[str] = set()
+        self._incident_signals = WeakValueDictionary[str, ChangeSignal]()
         self.active_copies: dict[str, RegionIncidentHistory] = {}
         """By key, the histories that another desk has shared, and that have not ended."""
         self._upgrades = list(record_upgrade(projection.index, log, clock, history.was_quiet))
@@ -94,6 +96,10 @@ class IncidentSupervisor:
         if checkpoint is not None and (records := log.records[checkpoint.record_count :]):
             self._handle_records(records)
         log.listeners.append(self._handle_records)
+
+    def get_incident_signal(self, incident_id: str) -> ChangeSignal:
+        """Return one that fires only for that incident, or the one that it has merged into."""
+        return self._incident_signals.setdefault(incident_id, ChangeSignal())
 
     def build_checkpoint(self) -> IncidentCheckpoint:
         projection = self._projection
@@ -232,6 +238,10 @@ class IncidentSupervisor:
         changed_ids = self._projection.refresh(self.known_sources, self.acceptances, time.time())
         self.unannounced_ids.update(changed_ids)
         self._uncorrected_ids.update(changed_ids)
+        for incident_id in changed_ids:
+            for member in self._projection.index.list_members(incident_id):
+                if (signal := self._incident_signals.get(member)) is not None:
+                    signal.notify()
         return changed_ids
 
     async def update_incidents(self) -> None:
