@@ -5,6 +5,7 @@ from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from typing import NamedTuple
 
+import numpy as np
 from msgspec import structs
 
 from gammamesh.desk.incidents.conflicts import build_conflict
@@ -23,7 +24,7 @@ from gammamesh.desk.incidents.source_count import list_count_violations, split_s
 from gammamesh.desk.incidents.upgrade import REQUIRED_CLASS_SUBJECT
 from gammamesh.desk.types.estimates import MOTION_TIMEOUT_S, Estimate
 from gammamesh.desk.types.histories import RegionIncidentHistory
-from gammamesh.desk.types.history_index import HistoryIndex
+from gammamesh.desk.types.history_index import HistoryIndex, compute_bounds_m
 from gammamesh.desk.types.identification import CLASS_LABELS, IncidentIdentification
 from gammamesh.desk.types.limits import KnownSourceLimits
 from gammamesh.desk.types.records import (
@@ -44,11 +45,13 @@ class Match(NamedTuple):
     """Either `limits` explain the incident, or `violations` says by key which it exceeded.
 
     `is_class_pending`: it has yet to show the class that `limits` require, and so cannot close.
+    Time alone does not change it before the Unix time `review_at`.
     """
 
     limits: KnownSourceLimits | None
     violations: dict[str, Change]
     is_class_pending: bool = False
+    review_at: float = math.inf
 
 
 class KnownSourceRegistry:
@@ -90,6 +93,8 @@ class KnownSourceRegistry:
         for known_source_id, items in groups.items():
             if versions := [item for item in items if item.kind == "known_source"]:
                 self._add_versions(known_source_id, versions, items)
+        bounds_m = [item.limits.get_bounds_m() for item in self._registrations]
+        self._bounds_m = np.array(bounds_m).reshape(-1, 4).T
 
     def _add_versions(
         self, known_source_id: str, versions: list[Record], records: list[Record]
@@ -164,6 +169,20 @@ class KnownSourceRegistry:
             if known.valid_until > unix_time and known.revoked_by is None
         ]
 
+    def find_concerned_ids(self, histories: Sequence[RegionIncidentHistory]) -> set[str]:
+        """Return a superset of the known sources that test `histories`, or count them.
+
+        Incidents affect each other's matches only through a known source that concerns both.
+        """
+        if not self._registrations:
+            return set()
+        west, south, east, north = compute_bounds_m(histories)
+        bounds_m = self._bounds_m
+        is_near = (bounds_m[0] <= east) & (bounds_m[1] <= north)
+        is_near &= (bounds_m[2] >= west) & (bounds_m[3] >= south)
+        ids = {self._registrations[index].known_source_id for index in np.flatnonzero(is_near)}
+        return ids.union(self.list_ids(item.source.incident for item in histories))
+
     def match_incident(
         self, histories: Sequence[RegionIncidentHistory], index: HistoryIndex, unix_time: float
     ) -> Match:
@@ -175,7 +194,8 @@ class KnownSourceRegistry:
         opened_at, left_at = map(self._clock.convert_site_time, (start_s, end_s))
         violations: dict[str, dict[str, Change]] = {}
         predecessors: dict[str, Registration] = {}
-        for version in self._registrations:
+        concerned_ids, review_at = self.find_concerned_ids(histories), math.inf
+        for version in (r for r in self._registrations if r.known_source_id in concerned_ids):
             if predecessor := predecessors.pop(version.known_source_id, None):
                 version = version._replace(predecessor=predecessor)
             registration = self._backdate_overruling(version, histories)
@@ -190,12 +210,14 @@ class KnownSourceRegistry:
             present_at = min(unix_time, left_at)
             # Older evidence exceeds a version only from its creation on, so escalation starts then.
             created_at = registration.record.created_at
+            closed_at = _find_closing_time(registration, opened_at)
+            change_times = [item for item in (ended_at, closed_at) if item <= left_at]
             found = {
                 f"{registration.limits_id}.{name}": change._replace(
                     received_at=max(change.received_at, created_at)
                 )
                 for name, change in (
-                    *self._test_hours(registration, opened_at, present_at),
+                    *self._test_hours(registration, closed_at, present_at),
                     *_test_estimates(registration, estimates),
                     *list_count_violations(registration, histories, index),
                     *self._test_threats(registration, histories, index),
@@ -208,10 +230,12 @@ class KnownSourceRegistry:
             if is_included and not found:
                 deadline = self._find_class_deadline(registration, histories)
                 timeout_at = self._clock.convert_site_time(deadline.time_s)
+                change_times.append(timeout_at)
                 if timeout_at <= (min(ended_at, unix_time) if has_ended else unix_time):
                     text = _describe_class_timeout(registration.limits, deadline)
                     key = registration.limits_id + CLASS_TIMEOUT_SUFFIX
                     found = {key: Change(deadline.time_s, timeout_at, text)}
+            review_at = min([review_at, *(item for item in change_times if item > unix_time)])
             if has_ended:
                 # An edit changes nothing for an incident that its predecessor no longer explained.
                 # The edit's desk may have lacked the evidence, so its date counts as well.
@@ -225,10 +249,11 @@ class KnownSourceRegistry:
                     change = self._build_ending(registration, ended_at)
                     found = {f"{registration.record.id}.period": change} | found
             elif not found and is_included:
-                return Match(registration.limits, {}, not deadline.is_shown)
+                return Match(registration.limits, {}, not deadline.is_shown, review_at)
             if found:
                 violations[registration.known_source_id] = found
-        return Match(None, {key: item for one in violations.values() for key, item in one.items()})
+        exceeded = {key: item for one in violations.values() for key, item in one.items()}
+        return Match(None, exceeded, review_at=review_at)
 
     def _backdate_overruling(
         self, registration: Registration, histories: Sequence[RegionIncidentHistory]
@@ -368,14 +393,18 @@ class KnownSourceRegistry:
         return [(item.created_at, item.identification) for item in records if item.identification]
 
     def _test_hours(
-        self, registration: Registration, opened_at: float, present_at: float
+        self, registration: Registration, closed_at: float, present_at: float
     ) -> Iterator[tuple[str, Change]]:
-        if (schedule := registration.limits.schedule) is None:
-            return
-        closed_at = schedule.find_end_time(max(opened_at, registration.record.created_at))
         if closed_at <= present_at:
             text = f"Seen outside the hours registered for {registration.limits.name}"
             yield "hours", Change(self._clock.convert_unix_time(closed_at), closed_at, text)
+
+
+def _find_closing_time(registration: Registration, opened_at: float) -> float:
+    """Return when the registered hours end for a visit from `opened_at`."""
+    if (schedule := registration.limits.schedule) is None:
+        return math.inf
+    return schedule.find_end_time(max(opened_at, registration.record.created_at))
 
 
 def _describe_class_timeout(limits: KnownSourceLimits, deadline: ClassDeadline) -> str:

@@ -2,6 +2,7 @@
 
 import itertools
 import math
+import operator
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from typing import Any, NamedTuple
 
@@ -42,6 +43,8 @@ MIN_TRACK_STEP_M = 3.0
 SUGGESTED_LIMIT_FACTOR = 2.0
 MIN_SUGGESTED_RADIUS_M = 30
 
+SeverityRank = tuple[bool, bool, int, float, float, str]
+
 
 class Entry(NamedTuple):
     """An incident with what it was derived from."""
@@ -59,11 +62,22 @@ def _get_class_danger(incident: Incident) -> int:
     return (source_class is SourceClass.SPECIAL) - source_class.is_harmless
 
 
+def _rank_severity(incident: Incident) -> SeverityRank:
+    return (
+        incident.disposition != "threat",
+        incident.attention == "explained",
+        -_get_class_danger(incident),
+        -incident.peak_strength_cps,
+        incident.opened_at,
+        incident.incident,
+    )
+
+
 class IncidentProjection:
     """Call `add_histories` or `invalidate` for each change, and then `refresh`.
 
-    Only incidents that changed, or whose known source can expire, are rebuilt, so the cost does
-    not grow with the history.
+    It rebuilds only the incidents that changed, those that share a known source with them, and
+    those whose match has expired. So the cost grows neither with the history nor with the site.
     """
 
     _build_context: tuple[KnownSourceRegistry, AcceptanceRegistry, float]
@@ -81,8 +95,12 @@ class IncidentProjection:
         self._stale_ids: set[str] = set()
         self._changed_ids: list[str] = []
         self._escalated_ids: set[str] = set()
-        self._matched_ids: set[str] = set()
-        """Of the `entries` that a known source explains, or that violate its limits."""
+        self._matched_ids: dict[str, set[str]] = {}
+        """The concerned known sources of each entry that one explains, or that violates one."""
+        self._added: list[tuple[float, list[RegionIncidentHistory]]] = []
+        """Since `refresh`: a change's first site time, and its incident's histories around it."""
+        self._ranked: list[tuple[SeverityRank, Incident]] = []
+        self._refreshed_at = -math.inf
         self.deferred_ids: dict[str, None] = {}
         """Of the closed incidents that `entries` still lacks after a start, oldest first."""
         self.attention_times: dict[str, float] = {}
@@ -95,17 +113,34 @@ class IncidentProjection:
     def add_histories(self, histories: Iterable[RegionIncidentHistory]) -> None:
         first_s = math.inf
         for history in histories:
+            incident_id = history.source.incident
+            earlier = self.index.list_histories(incident_id) if self._matched_ids else []
             self.index.add_history(history)
-            self._stale_ids.add(history.source.incident)
+            self._stale_ids.add(incident_id)
             is_new = history.last_sequence == history.intervals[-1].first.sequence
             first_s = min(first_s, history.first_s if is_new else history.source.last_s)
-        if first_s < math.inf and (self.deferred_ids or self._matched_ids):
-            # A known source limits the count of simultaneous incidents, ended ones included.
+            if self._matched_ids:
+                self._added.append((first_s, earlier + self.index.list_histories(incident_id)))
+        if first_s < math.inf and self.deferred_ids:
+            self._stale_ids |= self.deferred_ids.keys() & self._list_since(first_s)
+
+    def _list_since(self, first_s: float) -> set[str]:
+        """A known source limits the count of simultaneous incidents, ended ones included."""
+        return self.index.list_nearby_in_time(first_s, math.inf)
+
+    def _invalidate_matches(self, known_sources: KnownSourceRegistry, unix_time: float) -> None:
+        added, self._added = self._added, []
+        if ids := {key for _, items in added for key in known_sources.find_concerned_ids(items)}:
+            nearby_ids = self._list_since(min(first_s for first_s, _ in added))
             self._stale_ids.update(
-                incident_id
-                for incident_id in self.index.list_nearby_in_time(first_s, math.inf)
-                if incident_id in self.deferred_ids or incident_id in self._matched_ids
+                key for key in nearby_ids if not ids.isdisjoint(self._matched_ids.get(key, ()))
             )
+        has_stepped_back, self._refreshed_at = unix_time < self._refreshed_at, unix_time
+        for key in self.open_incidents.keys() & self._matched_ids:
+            incident, match = self.open_incidents[key], self.entries[key].evidence.match
+            is_due = has_stepped_back or match.review_at <= unix_time
+            if is_due and (incident.state == "active" or match.is_class_pending):
+                self._stale_ids.add(key)
 
     def defer_incidents(self, open_ids: Iterable[str], updated_before_at: float) -> None:
         """Keep the first `refresh` from building the incidents that are known to be closed.
@@ -156,28 +191,20 @@ class IncidentProjection:
 
         No acknowledgement, escalation or loss of signal changes a source's danger, or its position.
         """
-        return sorted(
-            self.open_incidents.values(),
-            key=lambda item: (
-                item.disposition != "threat",
-                item.attention == "explained",
-                -_get_class_danger(item),
-                -item.peak_strength_cps,
-                item.opened_at,
-                item.incident,
-            ),
-        )
+        # Unchanged incidents keep their rank and their order, so the sort has little to do.
+        unranked = dict(self.open_incidents)
+        ranked = [pair for pair in self._ranked if unranked.get(pair[1].incident) is pair[1]]
+        for _, incident in ranked:
+            del unranked[incident.incident]
+        ranked += ((_rank_severity(incident), incident) for incident in unranked.values())
+        self._ranked = sorted(ranked, key=operator.itemgetter(0))
+        return [incident for _, incident in self._ranked]
 
     def refresh(
         self, known_sources: KnownSourceRegistry, acceptances: AcceptanceRegistry, unix_time: float
     ) -> list[str]:
         """Rebuild the incidents that may have changed, and return the ids of those that did."""
-        self._stale_ids.update(
-            incident_id
-            for incident_id in self.open_incidents.keys() & self._matched_ids
-            if self.open_incidents[incident_id].state == "active"
-            or self.entries[incident_id].evidence.match.is_class_pending
-        )
+        self._invalidate_matches(known_sources, unix_time)
         groups = {tuple(self.index.list_members(item)) for item in self._stale_ids}
         self._stale_ids.clear()
         self._build_context = known_sources, acceptances, unix_time
@@ -202,9 +229,9 @@ class IncidentProjection:
         for member in members:
             self.attention_times.pop(member, None)
             self.deferred_ids.pop(member, None)
-            self._matched_ids.discard(member)
-        if any(match):
-            self._matched_ids.add(incident_id)
+            self._matched_ids.pop(member, None)
+        if match.limits or match.violations:
+            self._matched_ids[incident_id] = known_sources.find_concerned_ids(histories)
         if entry.incident.attention_at is not None:
             self.attention_times[incident_id] = entry.incident.attention_at
         self.entries[incident_id] = entry

@@ -39,7 +39,13 @@ def list_count_violations(
     incident_ids = index.list_nearby_in_time(start_s, end_s) | index.list_accepted_ids()
     concurrent_keys = {key for item in histories for key in item.concurrent_keys}
     incident_ids |= {index.list_members(key.rpartition("@")[0])[0] for key in concurrent_keys}
-    incidents = map(index.list_histories, incident_ids)
+    seen_ids = registration.seen.list_incident_ids() if registration.seen else []
+    seen_ids, bounds_m = [index.list_members(key)[0] for key in seen_ids], limits.get_bounds_m()
+    incidents = (
+        index.list_histories(key)
+        for key in incident_ids
+        if key in seen_ids or index.may_be_inside(key, bounds_m)
+    )
     for other in (part for item in incidents for part in split_sources(item)):
         stays = list(_list_counted_intervals(registration, other))
         if any(item.key in concurrent_keys for item in other):

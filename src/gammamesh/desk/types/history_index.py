@@ -6,6 +6,7 @@ from collections.abc import Iterable, Iterator, Sequence
 
 from gammamesh.desk.types.estimates import Estimate
 from gammamesh.desk.types.histories import RegionIncidentHistory
+from gammamesh.model.site import Bounds
 
 BUCKET_S = 3600
 RECENT_S = 10
@@ -23,6 +24,7 @@ class HistoryIndex:
         self._active_ids: set[str] = set()
         self._accepted_ids: set[str] = set()
         self._ended_ids_by_bucket: defaultdict[int, set[str]] = defaultdict(set)
+        self._bounds_m: dict[str, Bounds] = {}
         for history in histories:
             self.add_history(history)
 
@@ -41,6 +43,8 @@ class HistoryIndex:
             self._absorbed_ids.add(incident_id)
             self._merge_links[incident_id].add(survivor_id)
             self._merge_links[survivor_id].add(incident_id)
+        for member in self.list_members(incident_id):
+            self._bounds_m.pop(member, None)
         if history.acceptance_key is not None:
             self._accepted_ids.add(incident_id)
         self._active_ids.discard(incident_id)
@@ -69,6 +73,13 @@ class HistoryIndex:
             for _, history in sorted(self._histories.get(member, {}).items())
         ]
 
+    def may_be_inside(self, incident_id: str, bounds_m: Bounds) -> bool:
+        """Return False only if no estimate of `incident_id` or a merged id is in `bounds_m`."""
+        if (own_m := self._bounds_m.get(incident_id)) is None:
+            own_m = self._bounds_m[incident_id] = compute_bounds_m(self.list_histories(incident_id))
+        west, south, east, north = bounds_m
+        return own_m[0] <= east and own_m[1] <= north and own_m[2] >= west and own_m[3] >= south
+
     def list_all_histories(self) -> list[RegionIncidentHistory]:
         return [item for by_region in self._histories.values() for item in by_region.values()]
 
@@ -84,6 +95,15 @@ class HistoryIndex:
         for bucket in range(int(first_s) // BUCKET_S, last_bucket + 1):
             incident_ids |= buckets.get(bucket, set())
         return {self.list_members(incident_id)[0] for incident_id in incident_ids}
+
+
+def compute_bounds_m(histories: Iterable[RegionIncidentHistory]) -> Bounds:
+    """Return the rectangle around all estimates. Without any, it intersects no other."""
+    estimates = [estimate for item in histories for estimate in (*item.estimates, *item.omitted)]
+    if not estimates:
+        return math.inf, math.inf, -math.inf, -math.inf
+    x_m, y_m = [item.x_m for item in estimates], [item.y_m for item in estimates]
+    return min(x_m), min(y_m), max(x_m), max(y_m)
 
 
 def select_best_history(histories: Sequence[RegionIncidentHistory]) -> RegionIncidentHistory:

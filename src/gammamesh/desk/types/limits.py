@@ -15,6 +15,8 @@ Coordinate = Annotated[float, Meta(ge=-1e8, le=1e8)]
 Points = tuple[tuple[Coordinate, Coordinate], ...]
 MAX_POLYGON_AREA_M2 = 1e6
 MAX_ALARM_REACH_M = 500.0
+BOUNDS_MARGIN_M = 0.01
+"""Covers the rounding of a distance."""
 
 
 class KnownSourceLimits(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -54,6 +56,12 @@ class KnownSourceLimits(Struct, frozen=True, kw_only=True, forbid_unknown_fields
         """Return whether an alarm of the region with `bounds_m` could be inside the area."""
         distance_m = _build_geometry(self).distance(shapely.box(*bounds_m))
         return distance_m <= self.radius_m + MAX_ALARM_REACH_M
+
+    def get_bounds_m(self) -> Bounds:
+        """Return a rectangle that holds the area."""
+        west, south, east, north = _build_geometry(self).bounds
+        reach_m = self.radius_m + BOUNDS_MARGIN_M
+        return west - reach_m, south - reach_m, east + reach_m, north + reach_m
 
     def test_positions(self, positions_m: list[tuple[float, float]]) -> list[bool]:
         """Return whether each position is inside the area."""
