@@ -9,8 +9,7 @@ from gammamesh.engine.incidents.evidence import convert_to_source
 from gammamesh.evaluation.simulation.measurements import plant_source
 from gammamesh.model.decision import Acceptance
 from gammamesh.model.neighbor_context import NeighborContext
-from gammamesh.protocol.codec.halo_messages import UPDATE_DECODER, HaloUpdate, PinCursor
-from gammamesh.region.halo.context import decode_context, encode_context
+from gammamesh.region.halo.state import HaloState, decode_state, encode_state
 from gammamesh.region.scoring.scorer import Scorer
 from tests.engine.builders.acceptances import accept_source
 
@@ -26,9 +25,9 @@ def build_context(time_s):
 
 
 def test_a_context_arrives_in_the_receivers_log_time():
-    halo = HaloUpdate(900, PinCursor(), context=encode_context(build_context(1000), 100))
-    received = UPDATE_DECODER.decode(msgspec.msgpack.encode(halo)).context
-    assert decode_context(received, 30) == build_context(930)
+    sent = HaloState(context=build_context(1000)).shift_times(-100).round_sources()
+    received = decode_state(encode_state(sent, HaloState(), 0, 900), HaloState(), 0, 900)
+    assert received.shift_times(30).context == build_context(930)
 
 
 def test_every_replica_of_a_neighbor_hears_of_an_acceptance_and_its_revocation(monkeypatch):

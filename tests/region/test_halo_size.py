@@ -3,7 +3,7 @@
 from types import SimpleNamespace
 
 from gammamesh.model.address import get_replica_address
-from gammamesh.protocol.codec.halo_messages import HALO_HEADER, HaloRequest, PinCursor
+from gammamesh.protocol.codec.halo_messages import HALO_HEADER, HaloRequest
 from gammamesh.protocol.codec.packed import pack_readings, unpack_readings
 from gammamesh.region.halo import publisher as halo_publisher
 from gammamesh.region.ingest.recent_codec import decode_recent
@@ -16,8 +16,7 @@ ENTRY_READING_COUNT = 64
 def test_a_long_history_arrives_whole_in_bounded_messages():
     node, payloads = start_cluster(TWO_REGIONS).nodes[0][0], []
     radio = SimpleNamespace(
-        get_backlog_bytes=lambda *_: 0,
-        get_transmitter_backlog_bytes=lambda _: 0,
+        get_transmitter_backlog_bytes=lambda *_: 0,
         is_saturated=lambda _: False,
         append_tags=lambda _, data: data,
         send=lambda _, data, *__, **___: payloads.append(data),
@@ -33,7 +32,7 @@ def test_a_long_history_arrives_whole_in_bounded_messages():
     for index in range(entry_count):
         readings = [(slot, time_s, 30) for time_s in times_s[index::entry_count]]
         publisher.record_readings(pack_readings(readings), 0.0)
-    request = HaloRequest(b"", b"", None, PinCursor(), missing_s=(0, len(times_s)))
+    request = HaloRequest(is_direct=True, missing_s=(0, len(times_s)))
     publisher.answer_request(get_replica_address(1, 0), request, len(times_s), 0.0)
     blocks = [
         unpack_readings(decode_recent(payload[1 + HALO_HEADER.size :]).readings)

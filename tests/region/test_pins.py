@@ -86,9 +86,9 @@ def test_pins_are_known_only_once_the_whole_log_has_been_read():
     for sequence in range(MAX_DECISION_COUNT + 1):
         last = history.append_decision(cited_s=(5000, 5010) if sequence == 3 else None)
     first = build_pin_update(store, last, PinCursor(), {0})
-    assert first == (PinCursor(), MAX_DECISION_COUNT, False, [(5000, 5010)])
+    assert first == (PinCursor(), MAX_DECISION_COUNT, False, ((5000, 5010),))
     second = build_pin_update(store, last, PinCursor(0, first.sequence), {0})
-    assert build_pin_update(store, last, PinCursor(), {1}).intervals == []
+    assert build_pin_update(store, last, PinCursor(), {1}).intervals == ()
     assert build_pin_update(store, replace(last, epoch=1), PinCursor(0, 9), {0}).after == (1, 0)
     layout = Cluster(TWO_REGIONS, 0).layouts[0]
     tracker = PinTracker(layout, store)

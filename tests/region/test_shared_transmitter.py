@@ -2,7 +2,6 @@
 
 from random import Random
 
-import msgspec
 import pytest
 
 from gammamesh.evaluation.simulation.cluster import Cluster
@@ -10,7 +9,7 @@ from gammamesh.evaluation.simulation.measurements import list_reading_delays_s, 
 from gammamesh.evaluation.simulation.site import SiteSpec
 from gammamesh.model.config.radio import RadioConfig
 from gammamesh.model.errors import ProtocolError
-from gammamesh.protocol.codec.halo_messages import HaloUpdate, PinCursor
+from gammamesh.protocol.codec.halo_messages import HaloUpdate, encode_halo_message
 from gammamesh.region import messages
 from gammamesh.region.halo.journal import HaloJournal
 
@@ -130,7 +129,7 @@ def test_a_replica_that_misses_the_broadcast_of_an_incident_requests_it():
 def test_an_update_without_the_senders_tag_is_refused():
     cluster = start_cluster(TWO_REGIONS)
     sender, (node, thief, _) = find_sender(cluster, 1), cluster.nodes[0]
-    update = msgspec.msgpack.encode(HaloUpdate(int(cluster.time_s), PinCursor(0, 99), b""))
+    update = encode_halo_message(HaloUpdate(int(cluster.time_s)))
     payload = messages.HALO_UPDATE + sender.replica.radio.append_tags([thief.address], update)
     with pytest.raises(ProtocolError, match="tag"):
         node.replica.receive(sender.address, payload, node.now)

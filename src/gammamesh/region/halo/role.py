@@ -1,7 +1,8 @@
 """Chooses the replica that transmits the halo, so that the leader's radio stays free for the log.
 
 It is the follower of the lowest rank. Only the leader hears all followers, so while that one is
-silent or lags, the leader names another, or itself, in a notice with each entry.
+silent or lags, the leader names another, or itself, in notices that share its entries'
+frames. That one keeps the role until the first has had time for its sessions with all neighbors.
 """
 
 import math
@@ -13,8 +14,9 @@ from gammamesh.protocol.link.port import Priority, Radio
 from gammamesh.region import messages
 
 MAX_SILENCE_S = 5.5
-NOTICE_LIFETIME_S = 4.0
-NOTICE_INTERVAL_S = 0.9
+NOTICE_LIFETIME_S = 8.0
+NOTICE_INTERVAL_S = 1.9
+RETURN_DELAY_S = 240.0
 
 
 class HaloRole:
@@ -25,12 +27,11 @@ class HaloRole:
         self._named_rank, self._named_term, self._named_at = 0, -1, -math.inf
         self._follower_at = math.inf
         """When this leader last had a follower that could send, or first had none."""
+        self._unfit_at = -math.inf
+        """When this leader last found that the default sender could not send."""
 
     def is_sender(self, now: float) -> bool:
-        raft = self._raft
-        is_named = self._named_term == raft.term and now < self._named_at + NOTICE_LIFETIME_S
-        sender_rank = self._named_rank if is_named else self._get_default_rank()
-        return raft.is_caught_up and raft.rank == sender_rank
+        return self._raft.is_caught_up and self._raft.rank == self._get_sender_rank(now)
 
     def receive_notice(self, peer_rank: int, payload: bytes, now: float) -> None:
         if len(payload) != 1:
@@ -54,14 +55,22 @@ class HaloRole:
         self._follower_at = now if ranks else min(self._follower_at, now)
         if not ranks and now < self._follower_at + PEER_TIMEOUT_S:
             return  # The leader's radio is the last resort.
-        rank = min(ranks, default=raft.rank)
-        if rank != self._get_default_rank() and now >= self._named_at + NOTICE_INTERVAL_S:
+        default_rank, sender_rank = self._get_default_rank(), self._get_sender_rank(now)
+        self._unfit_at = self._unfit_at if default_rank in ranks else now
+        is_kept = sender_rank in ranks and now < self._unfit_at + RETURN_DELAY_S
+        rank = sender_rank if is_kept else min(ranks, default=raft.rank)
+        is_due = rank != default_rank and now >= self._named_at + NOTICE_INTERVAL_S
+        if is_due or rank != sender_rank:
             self._named_rank, self._named_term, self._named_at = rank, raft.term, now
             addresses = map(self._peer_addresses.__getitem__, leadership.list_live_ranks())
             if peers := list(filter(self._radio.has_session, addresses)):
                 self._radio.multicast(
                     peers, messages.HALO_ROLE + bytes([rank]), Priority.CONTROL, now
                 )
+
+    def _get_sender_rank(self, now: float) -> int:
+        is_named = self._named_term == self._raft.term and now < self._named_at + NOTICE_LIFETIME_S
+        return self._named_rank if is_named else self._get_default_rank()
 
     def _get_default_rank(self) -> int:
         return int(self._raft.leader_rank == 0 and bool(self._peer_addresses))

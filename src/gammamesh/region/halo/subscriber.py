@@ -1,7 +1,8 @@
 """Receives each adjacent region's broadcast, and requests what this replica has missed of it.
 
-Lost incidents, contexts and pins are always requested. Lost counts are requested only after a
-longer silence, since single seconds of the halo hardly matter.
+A lost state is always requested, and the sender's next broadcast has it. Pins, and the counts of a
+longer silence, need a direct answer. They can wait, so only a replica that has caught up and has
+air time requests them.
 """
 
 import functools
@@ -18,25 +19,24 @@ from gammamesh.model.intervals import Interval
 from gammamesh.model.neighbor_context import NeighborContext
 from gammamesh.model.plan import ReplicaPlan
 from gammamesh.model.reading import MAX_FUTURE_S
-from gammamesh.protocol.codec.decision_codec import decode_sources
 from gammamesh.protocol.codec.halo_messages import (
     HALO_HEADER,
-    UPDATE_DECODER,
     HaloLayout,
     HaloRequest,
     HaloUpdate,
-    PinCursor,
     PinUpdate,
-    compute_digest,
+    decode_halo_message,
+    decode_slots,
+    encode_halo_message,
 )
-from gammamesh.protocol.codec.msgpack import decode_message
 from gammamesh.protocol.codec.packed import NO_KEYS, TIME_MASK, Integers, PackedReadings, map_slots
 from gammamesh.protocol.link.port import Priority, Radio
 from gammamesh.region import messages
-from gammamesh.region.clock.timeline import Timeline, shift_sources
-from gammamesh.region.halo.context import EMPTY_CONTEXT, decode_context
+from gammamesh.region.clock.timeline import Timeline
 from gammamesh.region.halo.journal import HaloJournal
 from gammamesh.region.halo.publisher import HISTORY_ENTRY_COUNT
+from gammamesh.region.halo.state import HaloState, decode_state
+from gammamesh.region.halo.updates import NOTICE_HISTORY_S
 from gammamesh.region.ingest.recent_codec import decode_recent
 from gammamesh.region.log.pins import PinTracker
 from gammamesh.region.scoring.queue import ScoringQueue
@@ -45,8 +45,10 @@ SILENCE_TIMEOUT_S = 12.0
 """Longer than a neighbor's failover. After it, the neighbor's replicas are asked in turn."""
 DROP_TIMEOUT_S = 25.0
 """A halo counts as dropped once no message has been accepted for this long."""
-REQUEST_INTERVAL_S, MAX_REQUEST_INTERVAL_S = 3.5, 10.0
+REQUEST_INTERVAL_S, MAX_REQUEST_INTERVAL_S = 4.0, 24.0
 """The interval grows by the first value with each request that is not answered."""
+MAX_BROADCAST_REQUEST_COUNT = 4
+"""After this many, the state is requested directly. It may be too long for a lossy broadcast."""
 START_DELAY_S, LAYOUT_DELAY_S = 45.0, 9.0
 """The first request waits this long for the sender's session, and then for its whole state."""
 PIN_INTERVAL_S = 40.0
@@ -68,8 +70,9 @@ _decode_broadcast = functools.lru_cache(64)(decode_recent)
 class _Neighbor:
     """`rank` is the sender's. `slots` maps the slots of its blocks to this region's, or -1.
 
-    `missing_s` is set while the counts of those site seconds have to be requested. `update_key`
-    orders the updates, because an answer can arrive after a later broadcast.
+    `missing_s` is set while the counts of those site seconds have to be requested. `update_s`
+    orders the updates, because an answer can arrive after a later broadcast. `state` is in site
+    time, and `context` is what the scorer has.
     """
 
     own_slots: list[int]
@@ -82,13 +85,15 @@ class _Neighbor:
     )
     sent_s: int = 0
     missing_s: Interval | None = None
-    decision: PinCursor | None = None
-    context: NeighborContext = field(default_factory=NeighborContext)
-    context_digest: bytes = compute_digest(EMPTY_CONTEXT)
-    update_key: tuple[int, PinCursor] = (0, PinCursor())
+    state: HaloState = field(default_factory=HaloState)
+    state_digest: bytes = b""
+    context: NeighborContext | None = None
+    update_s: int = 0
     has_sources: bool = False
     is_outdated: bool = True
-    are_pins_outdated: bool = True
+    needs_layout: bool = True
+    pins_complete_at: float = -math.inf
+    """When the pins last reached the end of the neighbor's log, unless a gap has shown since."""
     request_at: float = -math.inf
     """No request is sent before this time."""
     pin_request_at: float = -math.inf
@@ -100,6 +105,8 @@ class _Neighbor:
 
 
 class HaloSubscriber:
+    """The replica keeps `is_caught_up` current."""
+
     def __init__(
         self,
         plan: ReplicaPlan,
@@ -109,6 +116,7 @@ class HaloSubscriber:
         pins: PinTracker,
         now: float,
     ) -> None:
+        self.is_caught_up = False
         self._journal = journal
         self._pins = pins
         self._region = plan.layout.region
@@ -156,10 +164,8 @@ class HaloSubscriber:
         is_newest = sent_s >= neighbor.sent_s or _is_future(neighbor.sent_s, log_time, timeline)
         if is_newest or neighbor.is_dropped(now):
             neighbor.rank, neighbor.sent_s = split_replica_address(peer)[1], sent_s
-            own_digest = compute_digest((neighbor.decision, neighbor.context_digest))
-            digests = neighbor.layout_digest, own_digest
-            neighbor.is_outdated = (layout_digest, state_digest) != digests
-            neighbor.are_pins_outdated = self._pins.get_cursor(region) != neighbor.decision
+            neighbor.needs_layout = layout_digest != neighbor.layout_digest
+            neighbor.is_outdated = state_digest != neighbor.state_digest
         neighbor.accepted_at = now
         self._add_readings(neighbor, layout_digest, readings, log_time, timeline)
         self._request_if_due(region, neighbor, now)
@@ -179,35 +185,26 @@ class HaloSubscriber:
     ) -> None:
         """Pass incidents and context to the scorer, and citations to the pin tracker."""
         region, neighbor = self._find_neighbor(peer)
-        update = decode_message(UPDATE_DECODER, self._radio.remove_tags(peer, payload or b"\0"))
-        shift_s = timeline.correction_s
-        sources = None if update.sources is None else decode_sources(update.sources)
-        context = None if update.context is None else decode_context(update.context, shift_s)
-        self._apply_pins(region, update, log_time, timeline)
+        update = decode_halo_message(HaloUpdate, self._radio.remove_tags(peer, payload or b"\0"))
+        state = _decode_steps(update, neighbor, region)
+        self._apply_pins(region, update, log_time, timeline, now)
         if update.layout is not None:
             self._apply_layout(neighbor, update.layout, log_time, timeline)
         if not _is_timely(update.sent_s, log_time, timeline):
             if now - neighbor.accepted_at > SILENCE_TIMEOUT_S:
                 neighbor.accepted_at = -math.inf
             return
-        if update.pins is not None:
-            self._finish_request(neighbor, update.sent_s, update.pins.is_complete)
+        if update.is_answer:
+            self._finish_request(neighbor, update.sent_s)
         is_dropped, neighbor.accepted_at = neighbor.is_dropped(now), now
-        is_superseded = (update.sent_s, update.decision) < neighbor.update_key
-        if is_superseded and not (
-            is_dropped or _is_future(neighbor.update_key[0], log_time, timeline)
-        ):
-            return
-        neighbor.update_key = update.sent_s, update.decision
-        if sources is not None:
-            self._journal.add_report(region, shift_sources(sources, shift_s))
-            neighbor.decision, neighbor.has_sources = update.decision, bool(sources)
-            neighbor.is_outdated = False  # The next counts tell whether anything else is.
-        if context is not None:
-            relayed = tuple(item for item in context.relayed if item[0] != self._region)
-            neighbor.context = msgspec.structs.replace(context, relayed=relayed)
-            neighbor.context_digest = compute_digest(update.context)
-            self._scorer.observe_context(region, neighbor.context)
+        is_superseded = update.sent_s < neighbor.update_s and not (
+            is_dropped or _is_future(neighbor.update_s, log_time, timeline)
+        )
+        if state is not None and not is_superseded:
+            neighbor.state, neighbor.state_digest = state, update.state_digest
+            neighbor.update_s, neighbor.is_outdated = update.sent_s, False
+            neighbor.request_count *= neighbor.missing_s is not None
+            self._pass_state(region, state.shift_times(timeline.correction_s))
 
     def poll(self, now: float) -> None:
         for region, neighbor in self._neighbors.items():
@@ -220,10 +217,10 @@ class HaloSubscriber:
             # A neighbor that cannot commit cannot keep its incidents up to date either.
             if neighbor.has_sources and neighbor.is_dropped(now):
                 self._journal.add_report(region, ())
-                neighbor.decision, neighbor.has_sources = None, False
-            if neighbor.context.relayed and neighbor.is_dropped(now):
+                neighbor.state_digest, neighbor.has_sources = b"", False
+            if neighbor.context and neighbor.context.relayed and neighbor.is_dropped(now):
                 neighbor.context = msgspec.structs.replace(neighbor.context, relayed=())
-                neighbor.context_digest = b""
+                neighbor.state_digest = b""
                 self._scorer.observe_context(region, neighbor.context)
             self._request_if_due(region, neighbor, now)
 
@@ -232,6 +229,16 @@ class HaloSubscriber:
         if region not in self._neighbors:
             raise ProtocolError(f"region {region} is not a neighbor")
         return region, self._neighbors[region]
+
+    def _pass_state(self, region: int, state: HaloState) -> None:
+        neighbor = self._neighbors[region]
+        self._journal.add_report(region, state.sources)
+        neighbor.has_sources = bool(state.sources)
+        relayed = tuple(item for item in state.context.relayed if item[0] != self._region)
+        context = msgspec.structs.replace(state.context, relayed=relayed)
+        if context != neighbor.context:
+            neighbor.context = context
+            self._scorer.observe_context(region, context)
 
     def _add_readings(
         self,
@@ -254,10 +261,11 @@ class HaloSubscriber:
         self, neighbor: _Neighbor, layout: HaloLayout, log_time: float, timeline: Timeline
     ) -> None:
         """While a revision is rolled out, one of the two plans can list further detectors."""
+        encoded = dict(layout.slots).get(self._region)
+        block_slots = () if encoded is None else decode_slots(encoded)
         if not neighbor.layout_digest:
             neighbor.request_at = -math.inf
-        neighbor.layout_digest = layout.digest
-        block_slots = layout.slots.get(self._region, [])
+        neighbor.layout_digest, neighbor.needs_layout = layout.digest, False
         neighbor.slots = np.full(max(block_slots, default=0) + 1, -1, np.int64)
         for block_slot, own_slot in zip(block_slots, neighbor.own_slots, strict=False):
             neighbor.slots[block_slot] = own_slot
@@ -267,53 +275,97 @@ class HaloSubscriber:
                 self._add_readings(neighbor, digest, readings, log_time, timeline)
 
     def _apply_pins(
-        self, region: int, update: HaloUpdate, log_time: float, timeline: Timeline
+        self, region: int, update: HaloUpdate, log_time: float, timeline: Timeline, now: float
     ) -> None:
-        pins = update.pins
-        if update.cited is not None:
-            (after_sequence, cited), (epoch, sequence) = update.cited, update.decision
-            after = PinCursor(epoch, after_sequence)
-            pins = PinUpdate(after, sequence, True, cited.get(self._region, []))
-        if pins is not None:
-            complete_s = min(log_time, update.sent_s + timeline.correction_s)
-            self._pins.apply_update(region, pins, complete_s, timeline)
+        neighbor, pins = self._neighbors[region], update.pins
+        if update.notice is not None:
+            after, sequence, cited = update.notice
+            pins = PinUpdate(after, sequence, True, dict(cited).get(self._region, ()))
+        if pins is None:
+            return
+        complete_s = min(log_time, update.sent_s + timeline.correction_s)
+        self._pins.apply_update(region, pins, complete_s, timeline)
+        has_all = self._pins.get_cursor(region) == (pins.after.epoch, pins.sequence)
+        neighbor.pins_complete_at = now if has_all and pins.is_complete else -math.inf
+        if not pins.is_complete:
+            neighbor.pin_request_at = -math.inf
 
-    def _finish_request(self, neighbor: _Neighbor, sent_s: int, are_pins_complete: bool) -> None:
+    def _finish_request(self, neighbor: _Neighbor, sent_s: int) -> None:
         """Any requested counts follow the answer reliably."""
         if neighbor.requested_s is not None:
             neighbor.missing_s = neighbor.requested_s = None
         neighbor.sent_s = max(neighbor.sent_s, sent_s - 1)
         neighbor.request_count, neighbor.is_outdated = 0, False
-        neighbor.are_pins_outdated = not are_pins_complete
-        if not are_pins_complete:
-            neighbor.pin_request_at = -math.inf
 
     def _request_if_due(self, region: int, neighbor: _Neighbor, now: float) -> None:
-        needs_pins = neighbor.are_pins_outdated and now >= neighbor.pin_request_at
-        is_needed = neighbor.is_outdated or neighbor.missing_s is not None or needs_pins
-        neighbor.request_count *= is_needed
-        if not is_needed or now < neighbor.request_at:
+        if neighbor.missing_s and neighbor.missing_s[1] < neighbor.sent_s - HISTORY_ENTRY_COUNT:
+            neighbor.missing_s = None
+        is_outdated = neighbor.is_outdated or neighbor.needs_layout
+        needs_pins = now >= max(
+            neighbor.pin_request_at, neighbor.pins_complete_at + NOTICE_HISTORY_S
+        )
+        needs_answer = needs_pins or neighbor.missing_s is not None
+        neighbor.request_count *= is_outdated or needs_answer
+        if now < neighbor.request_at or not (is_outdated or needs_answer):
             return
-        if not neighbor.is_outdated and self._radio.is_saturated(now):
-            return
-        # Only the sender has the context that its counts name. Long answers are spread over all.
-        is_long = neighbor.missing_s is not None
-        rank = (self._rank if is_long else neighbor.rank) + neighbor.request_count // 2
-        peer = get_replica_address(region, rank % self._replica_count)
+        has_room = self.is_caught_up and not self._radio.is_saturated(now)
+        if has_room and needs_answer:
+            self._request_directly(region, neighbor, needs_pins, now)
+        elif is_outdated:
+            is_direct = neighbor.request_count >= MAX_BROADCAST_REQUEST_COUNT
+            request = HaloRequest(neighbor.state_digest, neighbor.needs_layout, is_direct)
+            self._send_request(get_replica_address(region, neighbor.rank), request, now)
+
+    def _request_directly(
+        self, region: int, neighbor: _Neighbor, needs_pins: bool, now: float
+    ) -> None:
+        """Spread the answers over the replicas. Only a repeated request may open a session.
+
+        A replica other than the sender has another context, so it is asked for the state only while
+        the sender is silent.
+        """
+        first_rank = self._rank + neighbor.request_count // 2
+        ranks = [(first_rank + step) % self._replica_count for step in range(self._replica_count)]
+        peers = [get_replica_address(region, rank) for rank in ranks]
+        if neighbor.request_count < 2:
+            peers = list(filter(self._radio.has_session, peers)) or peers
+        sender = get_replica_address(region, neighbor.rank)
+        is_silent = not neighbor.sent_s or bool(
+            neighbor.missing_s and neighbor.missing_s[1] == TIME_MASK
+        )
+        peer = sender if neighbor.is_outdated and not is_silent else peers[0]
+        request = HaloRequest(
+            neighbor.state_digest if is_silent or neighbor.is_outdated else None,
+            neighbor.needs_layout,
+            True,
+            self._pins.get_cursor(region) if needs_pins else None,
+            neighbor.missing_s,
+        )
+        if needs_pins:
+            neighbor.pin_request_at = now + PIN_INTERVAL_S
+        self._send_request(peer, request, now)
+
+    def _send_request(self, peer: int, request: HaloRequest, now: float) -> None:
+        neighbor = self._find_neighbor(peer)[1]
         neighbor.request_count += 1
         interval_s = min(REQUEST_INTERVAL_S * neighbor.request_count, MAX_REQUEST_INTERVAL_S)
-        neighbor.request_at, neighbor.pin_request_at = now + interval_s, now + PIN_INTERVAL_S
-        neighbor.requested_s = neighbor.missing_s
+        neighbor.request_at = now + interval_s
+        if request.is_direct:
+            neighbor.requested_s = request.missing_s
         if not self._radio.get_backlog_bytes(peer, Priority.FRESH):
-            request = HaloRequest(
-                neighbor.layout_digest,
-                neighbor.context_digest,
-                neighbor.decision,
-                self._pins.get_cursor(region),
-                neighbor.missing_s,
-            )
-            payload = messages.HALO_REQUEST + msgspec.msgpack.encode(request)
+            payload = messages.HALO_REQUEST + encode_halo_message(request)
             self._radio.send(peer, payload, Priority.FRESH, now, delay_s=REQUEST_DELAY_S)
+
+
+def _decode_steps(update: HaloUpdate, neighbor: _Neighbor, region: int) -> HaloState | None:
+    """Return the state that `update` leads to, unless it has no step from the held one."""
+    state = None
+    for base_digest, data in update.steps:
+        if base_digest is None or base_digest == neighbor.state_digest:
+            state = HaloState() if base_digest is None else neighbor.state
+        if state is not None:
+            state = decode_state(data, state, region, update.sent_s)
+    return state
 
 
 def _is_future(sent_s: int, log_time: float, timeline: Timeline) -> bool:

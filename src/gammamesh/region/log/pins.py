@@ -48,7 +48,7 @@ def build_pin_update(
         sequence, intervals = decision.sequence, merge_intervals(intervals, CONTEXT_S)
         if len(intervals) >= MAX_INTERVAL_COUNT:
             break
-    return PinUpdate(after, sequence, sequence == end.sequence, intervals)
+    return PinUpdate(after, sequence, sequence == end.sequence, tuple(intervals))
 
 
 @dataclass(slots=True)
