@@ -37,6 +37,9 @@ any_message = st.one_of(
         st.integers(-5000, 5000),
         st.lists(payloads).map(tuple),
     ),
+    st.builds(messages.SnapshotRequest, integers, integers),
+    st.builds(messages.FetchRequest, st.lists(st.tuples(integers, integers)).map(tuple)),
+    st.builds(messages.FetchReply, positions, integers, st.lists(st.binary()).map(tuple)),
     st.builds(messages.ShortAck, term_tags, index_tags),
 )
 

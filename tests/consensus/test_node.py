@@ -11,6 +11,7 @@ from gammamesh.consensus.messages import (
     Reject,
     SnapshotChunk,
     Status,
+    VoteRequest,
     decode_message,
     encode_message,
 )
@@ -136,6 +137,18 @@ def test_only_an_old_candidate_grants_a_pre_vote_to_an_equal_log(campaign_s, wou
     group.run_for(campaign_s)
     node.receive(second, encode_message(Probe(0, node.last_position, is_pre_vote=True)), group.now)
     answers = [decode_message(item.payload) for item in node.take_messages(group.now, lambda *_: 0)]
+    assert [item.would_vote for item in answers if isinstance(item, Status)] == [would_vote]
+
+
+@pytest.mark.parametrize(("elapsed_s", "would_vote"), [(1, False), (3, True)])
+def test_a_vote_withholds_pre_votes_until_its_candidate_has_had_time_to_win(elapsed_s, would_vote):
+    group, leader, (voter, rival) = start_group()
+    node = group.nodes[voter]
+    request = VoteRequest(node.term + 3, node.last_position)
+    for now in (group.now, group.now + elapsed_s):
+        node.receive(leader, encode_message(request), now)
+    node.receive(rival, encode_message(Probe(0, node.last_position, is_pre_vote=True)), now)
+    answers = [decode_message(item.payload) for item in node.take_messages(now, lambda *_: 0)]
     assert [item.would_vote for item in answers if isinstance(item, Status)] == [would_vote]
 
 
@@ -267,7 +280,6 @@ def assert_snapshot_is_sent_under_twice(group):
     assert chunk_bytes < 2 * group.snapshot_bytes
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="the paced snapshot takes 127 s")
 def test_snapshot_arrives_within_120_s_despite_lost_chunks():
     group, _, (follower, _) = start_group()
     group.run_for(600)

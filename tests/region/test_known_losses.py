@@ -31,10 +31,14 @@ def test_a_resume_loses_nothing():
     assert cluster.checker.discarded_entry_count == 0
 
 
-@expect_failure("the archive repair needs longer than the time between the losses")
-def test_disks_that_are_lost_in_turn_before_their_repair_lose_no_reading():
+SLOW_REPAIR = expect_failure("the archive repair needs longer than the time between the losses")
+
+
+@pytest.mark.parametrize("duration_s", [580, pytest.param(1500, marks=SLOW_REPAIR)])
+def test_disks_that_are_lost_in_turn_before_their_repair_lose_no_reading(duration_s):
+    """The shorter log is sent as entries, and the longer one as a snapshot."""
     cluster = start_cluster()
-    cluster.run_for(580)
+    cluster.run_for(duration_s)
     record = cluster.checker.regions[0]
     expected = {(*key, reading.value) for key, reading in record.readings.items()}
     for node in cluster.nodes[0]:

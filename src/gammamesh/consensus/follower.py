@@ -5,18 +5,20 @@ the same as a delayed message: it is appended only after its predecessor matches
 
 The buffer of an earlier leader or session is *unconfirmed*. A leader whose log holds a position
 also holds every earlier entry of that position's term, so its append confirms those, and they need
-not be sent again.
+not be sent again. An entry that was fetched from a peer is unconfirmed too. A confirmed entry
+proves that the leader's log holds its predecessor's position, which confirms further ones.
 """
 
 import zlib
 from collections.abc import Callable
 from typing import NamedTuple
 
-from gammamesh.consensus.limits import MAX_BUFFERED_ENTRY_COUNT
+from gammamesh.consensus.limits import MAX_BUFFERED_ENTRY_COUNT, MAX_FETCHED_GAP_COUNT
 from gammamesh.consensus.log import RaftLog
 from gammamesh.consensus.messages import (
     Ack,
     Append,
+    FetchReply,
     Payload,
     Reject,
     ShortAppend,
@@ -27,6 +29,7 @@ from gammamesh.consensus.messages import (
     get_term_tag,
 )
 from gammamesh.consensus.types import Entry, Snapshot
+from gammamesh.model.intervals import Interval
 from gammamesh.model.reading import LogPosition
 
 RebuildEntry = Callable[[int, bytes], bytes | None]
@@ -59,8 +62,14 @@ class LogReceiver:
         """The last entry whose rebuilt data did not match its digest."""
         self._has_matched = False
         self._has_diverged = False
-        self._snapshot_checksum = 0
-        self._snapshot_data = b""
+        self._leader_last: LogPosition | None = None
+        """The newest position that the leader has sent in this session."""
+        self._hint_index: int | None = None
+        """That of the `Reject` in the last answers, if entries can fill its gap."""
+        self._snapshot_checksum: int = earlier._snapshot_checksum if earlier else 0
+        self._snapshot_data: bytes = earlier._snapshot_data if earlier else b""
+        self._early_chunks: dict[int, bytes] = {}
+        """By offset: those that have arrived behind a gap in `_snapshot_data`."""
 
     @property
     def buffered_commit_index(self) -> int:
@@ -71,12 +80,39 @@ class LogReceiver:
         """Whether the buffer holds entries: behind a gap, or from a reference on."""
         return bool(self._buffer)
 
+    @property
+    def snapshot_progress(self) -> tuple[int, int] | None:
+        """The checksum of the snapshot that is under way, and its received size."""
+        return (self._snapshot_checksum, len(self._snapshot_data)) if self._snapshot_data else None
+
+    @property
+    def is_leader_prefix(self) -> bool:
+        """Whether the current term's leader has written the end of the log, and so holds all."""
+        return self._log.last.term == self._log.term and not self._has_diverged
+
+    def discard_snapshot(self) -> None:
+        self._snapshot_data, self._early_chunks = b"", {}
+
+    def list_gaps(self) -> tuple[Interval, ...]:
+        """Return the first runs of missing entries, unless they exceed the buffer."""
+        if self._hint_index is None or self._leader_last is None:
+            return ()
+        after_index, last_index = self._hint_index, self._leader_last.log_index
+        gaps: list[Interval] = []
+        while len(gaps) < MAX_FETCHED_GAP_COUNT and (
+            gap := self._find_gap(after_index, last_index)
+        ):
+            gaps.append(gap)
+            after_index = gap[1]
+        return tuple(gaps) if last_index - self._hint_index <= MAX_BUFFERED_ENTRY_COUNT else ()
+
     def get_payload(self, log_index: int) -> Payload | None:
         item = self._buffer.get(log_index)
         return None if item is None else item.payload
 
     def suspend_buffer(self) -> None:
         self._unconfirmed, self._buffer = self._unconfirmed | self._buffer, {}
+        self._leader_last = None
 
     def expand_append(self, message: ShortAppend) -> Append | None:
         """Return the full form, or None if this replica lacks the context that it assumes."""
@@ -93,22 +129,29 @@ class LogReceiver:
 
     def receive_append(self, message: Append, is_voter: bool) -> list[Ack | Reject]:
         previous = message.previous
-        for log_index, item in list(self._unconfirmed.items()):
-            if log_index <= self._log.commit_index:
-                del self._unconfirmed[log_index]
-            elif self._is_confirmed(LogPosition(item.term, log_index), previous):
-                del self._unconfirmed[log_index]
-                self._buffer.setdefault(log_index, item._replace(commit_index=0))
+        self._confirm_entries(previous)
         for term, payload in message.entries:
             position = LogPosition(term, previous.log_index + 1)
             if payload.digest is None or position.log_index not in self._buffer:
                 item = _BufferedEntry(previous, term, payload, message.commit_index)
                 self._buffer[position.log_index] = item
             previous = position
-        answers = self._append_buffered(message.previous, previous, message.commit_index, is_voter)
-        for log_index in sorted(self._buffer)[MAX_BUFFERED_ENTRY_COUNT:]:
-            del self._buffer[log_index]
-        return answers
+        self._leader_last = max(previous, self._leader_last or previous)
+        return self._append_buffered(message.previous, previous, message.commit_index, is_voter)
+
+    def receive_fetched(self, reply: FetchReply, is_voter: bool) -> list[Ack | Reject]:
+        """Return the answers for the leader, which then omits these entries from its repair."""
+        previous, last = reply.previous, self._leader_last
+        for data in reply.entries:
+            position = LogPosition(reply.entry_term, previous.log_index + 1)
+            self._unconfirmed[position.log_index] = _BufferedEntry(
+                previous, position.term, Payload(data), 0
+            )
+            previous = position
+        if last is None:
+            return []
+        self._confirm_entries(last)
+        return self._append_buffered(last, last, 0, is_voter)
 
     def retry_references(self, is_voter: bool) -> list[Ack | Reject]:
         """Rebuild the buffered entries again. Answer only if that changes the buffer."""
@@ -124,20 +167,40 @@ class LogReceiver:
         log = self._log
         if not self._matches(chunk.position):
             if chunk.checksum != self._snapshot_checksum:
-                self._snapshot_checksum, self._snapshot_data = chunk.checksum, b""
-            held_count = len(self._snapshot_data)
-            if chunk.offset > held_count:
-                return [SnapshotAck(log.term, chunk.attempt, held_count, True)]
-            self._snapshot_data += chunk.data[held_count - chunk.offset :]
-            if len(self._snapshot_data) < chunk.byte_count:
-                return [SnapshotAck(log.term, chunk.attempt, len(self._snapshot_data), False)]
-            data, self._snapshot_data = self._snapshot_data, b""
+                self._snapshot_checksum = chunk.checksum
+                self.discard_snapshot()
+            self._early_chunks[chunk.offset] = chunk.data
+            for offset in sorted(self._early_chunks):
+                if offset <= (held_count := len(self._snapshot_data)):
+                    self._snapshot_data += self._early_chunks.pop(offset)[held_count - offset :]
+            data = self._snapshot_data
+            if len(data) < chunk.byte_count:
+                return [SnapshotAck(log.term, chunk.attempt, len(data), chunk.offset > len(data))]
+            self.discard_snapshot()
             if zlib.crc32(data) != chunk.checksum:
                 return [SnapshotAck(log.term, chunk.attempt, 0, True)]
             log.install_snapshot(Snapshot(chunk.position, data))
             self._has_diverged = False
+        self.discard_snapshot()
         position = chunk.position
         return self._append_buffered(position, position, position.log_index, is_voter)
+
+    def _confirm_entries(self, leader_position: LogPosition) -> None:
+        """Move the unconfirmed entries that the leader's log is known to hold to the buffer."""
+        buffer, unconfirmed = self._buffer, self._unconfirmed
+        anchor = leader_position
+        for log_index in (
+            sorted(buffer.keys() | unconfirmed.keys(), reverse=True) if unconfirmed else ()
+        ):
+            if log_index <= self._log.commit_index:
+                unconfirmed.pop(log_index, None)
+            elif item := unconfirmed.get(log_index):
+                position = LogPosition(item.term, log_index)
+                if any(self._is_confirmed(position, known) for known in (leader_position, anchor)):
+                    buffer.setdefault(
+                        log_index, unconfirmed.pop(log_index)._replace(commit_index=0)
+                    )
+            anchor = buffer[log_index].previous if log_index in buffer else anchor
 
     def _append_buffered(
         self, first: LogPosition, last: LogPosition, commit_index: int, is_voter: bool
@@ -167,8 +230,11 @@ class LogReceiver:
             del self._buffer[log_index]
         if self._matches(first):
             match_index = max(match_index, first.log_index)
-        if log.last.term == log.term and not self._has_diverged:
-            match_index = log.last.log_index  # Only this leader has written that entry.
+        if self.is_leader_prefix:
+            match_index = log.last.log_index
+        for log_index in sorted(self._buffer)[MAX_BUFFERED_ENTRY_COUNT:]:
+            del self._buffer[log_index]
+        self._hint_index = None
         answers: list[Ack | Reject] = []
         received_index = max(self._buffer, default=0) * is_voter
         if match_index >= 0:
@@ -182,9 +248,11 @@ class LogReceiver:
                 hint = LogPosition(self._buffer[gap[0] - 1].term, gap[0] - 1)
                 next_gap = self._find_gap(gap[1], last.log_index)
                 reject = Reject(log.term, hint, gap[1], False, False, next_gap, received_index)
+                self._hint_index = hint.log_index
                 return [*answers, reject]
         if not self._matches(missing):
             hint = log.get_position(max(log.find_match_bound(missing), log.commit_index))
+            self._hint_index = None if self._has_diverged else hint.log_index
             needs = self._has_diverged, hint.log_index < self._refused_index
             next_gap = self._find_gap(missing.log_index, last.log_index)
             answers.append(

@@ -6,7 +6,6 @@ Each new entry is transmitted once, for all followers, also for one that still l
 import math
 import sys
 from collections import deque
-from collections.abc import Callable
 
 from gammamesh.consensus import limits
 from gammamesh.consensus.log import ENTRY_OVERHEAD_BYTES, RaftLog
@@ -14,6 +13,7 @@ from gammamesh.consensus.messages import (
     DIGEST_BYTES,
     INDEX_TAG_BITS,
     Ack,
+    AddressedMessage,
     Append,
     Message,
     Payload,
@@ -30,15 +30,12 @@ from gammamesh.consensus.messages import (
 )
 from gammamesh.consensus.peers import PeerContacts
 from gammamesh.consensus.stream import FollowerStream
-from gammamesh.consensus.types import Delivery, Entry, Snapshot
+from gammamesh.consensus.transfer import SnapshotSource
+from gammamesh.consensus.types import Delivery, Entry, GetBacklogBytes
 from gammamesh.model.errors import ProtocolError
 from gammamesh.model.reading import LogPosition
 
 MAX_SHORT_FORM_LAG = 1 << INDEX_TAG_BITS - 3
-
-GetBacklogBytes = Callable[[int, Delivery], int]
-"""Returns the bytes that the radio will send before a new message to that rank."""
-AddressedMessage = tuple[tuple[int, ...], Message, Delivery]
 
 
 class Leadership:
@@ -50,7 +47,7 @@ class Leadership:
         contacts: PeerContacts,
         votes: dict[int, LogPosition],
         size_limits: limits.SizeLimits,
-        make_snapshot: Callable[[], Snapshot | None],
+        snapshots: SnapshotSource,
         now: float,
     ) -> None:
         self.streams: dict[int, FollowerStream] = {}
@@ -61,7 +58,7 @@ class Leadership:
         self._log = log
         self._contacts = contacts
         self._size_limits = size_limits
-        self._make_snapshot = make_snapshot
+        self._snapshots = snapshots
         self._quorum_size = (len(contacts.times) + 1) // 2 + 1
         self._voter_times = {
             peer: now if peer in votes else max(heard_at, now - limits.PEER_TIMEOUT_S)
@@ -80,8 +77,13 @@ class Leadership:
         self.propose(b"")
 
     def reset_stream(self, peer_rank: int, now: float) -> None:
-        stream = FollowerStream(self._log, self._size_limits, self._make_snapshot, now)
+        stream = FollowerStream(self._log, self._size_limits, self._snapshots, now)
         self.streams[peer_rank], self.heartbeat_deadline = stream, now
+        self._references.clear()  # The follower has not heard their counts.
+
+    def accepts_references(self, now: float) -> bool:
+        """Return whether every follower has run for long enough to hear the counts."""
+        return now >= self._contacts.joined_at + limits.MESH_JOIN_S
 
     def propose(self, data: bytes, reference: bytes | None = None) -> None:
         log_index = self._log.last.log_index + 1
@@ -122,6 +124,10 @@ class Leadership:
 
     def admit_probe(self, peer_rank: int, probe: Probe, now: float) -> bool:
         """Return whether to answer. Probes are many when the radio is too busy for an entry."""
+        if not probe.is_poll:
+            deadline = self._sent_at + limits.PROBE_ANSWER_INTERVAL_S
+            self.heartbeat_deadline = min(self.heartbeat_deadline, deadline)
+            return False
         stream = self.streams[peer_rank]
         poll_id, answered_at = stream.last_probe
         if (
@@ -164,16 +170,15 @@ class Leadership:
         A silent follower gets nothing: it probes until it hears a leader.
         """
         max_bytes, live_ranks = self._size_limits.backlog_bytes, []
-        messages: list[AddressedMessage] = []
         for peer in peer_ranks:
             stream = self.streams[peer]
             silent_s = now - max(self._contacts.times[peer], self._elected_at)
             stream.is_silent = silent_s > limits.PEER_TIMEOUT_S
             if stream.is_silent:
                 stream.cancel()
-                continue
-            live_ranks.append(peer)
-            messages += self._build_repairs(peer, now, get_backlog_bytes)
+            else:
+                live_ranks.append(peer)
+        messages = self._build_repairs(live_ranks, now, get_backlog_bytes)
         if not self._is_broadcast_due(now):
             return messages
         backlog_bytes = min(
@@ -192,23 +197,40 @@ class Leadership:
         return messages
 
     def _build_repairs(
-        self, peer_rank: int, now: float, get_backlog_bytes: GetBacklogBytes
+        self, peer_ranks: list[int], now: float, get_backlog_bytes: GetBacklogBytes
     ) -> list[AddressedMessage]:
+        """All followers share one budget, and each message goes to all that lack its data."""
+        deliveries = {
+            peer: self._choose_delivery(peer, now)
+            for peer in peer_ranks
+            if self.streams[peer].has_unsent_data
+        }
+        messages: list[AddressedMessage] = []
+        byte_count = 0
+        # The stream that has the most to send goes first, so that it reaches the others' position.
+        for peer in sorted(
+            deliveries,
+            key=lambda peer: (deliveries[peer].value, -self.streams[peer].count_unsent_messages()),
+        ):
+            stream, delivery = self.streams[peer], deliveries[peer]
+            free_bytes = self._size_limits.backlog_bytes - get_backlog_bytes(peer, delivery)
+            while byte_count <= free_bytes and stream.has_unsent_data:
+                if (repair := stream.build_message(self._references, now)) is not None:
+                    ranks = tuple(
+                        rank
+                        for rank in deliveries
+                        if rank == peer or self.streams[rank].share_message(repair, now)
+                    )
+                    messages.append((ranks, repair, delivery))
+                    byte_count += len(encode_message(repair))
+        return messages
+
+    def _choose_delivery(self, peer_rank: int, now: float) -> Delivery:
         stream = self.streams[peer_rank]
-        if not stream.has_unsent_data:
-            return []
         is_short = stream.count_unsent_messages() <= limits.MAX_URGENT_MESSAGE_COUNT
         # A follower that is catching up has short gaps too, and no use for their repair yet.
         is_urgent = (is_short and self._is_current(stream)) or self.is_needed(peer_rank, now)
-        delivery = Delivery.RELIABLE if is_urgent else Delivery.BULK
-        free_bytes = self._size_limits.backlog_bytes - get_backlog_bytes(peer_rank, delivery)
-        messages: list[AddressedMessage] = []
-        while free_bytes >= 0 and stream.has_unsent_data:
-            stream.busy_at = now
-            if (repair := stream.build_message(self._references)) is not None:
-                messages.append(((peer_rank,), repair, delivery))
-                free_bytes -= len(encode_message(repair))
-        return messages
+        return Delivery.RELIABLE if is_urgent else Delivery.BULK
 
     def find_confirmed_index(self) -> int:
         """Return the newest entry that was sent before a commit, and that a quorum has received."""

@@ -11,8 +11,9 @@ from typing import Annotated, NamedTuple
 
 from msgspec import Meta, Struct
 
-from gammamesh.consensus.types import Generations
+from gammamesh.consensus.types import Delivery, Generations
 from gammamesh.model.errors import ProtocolError
+from gammamesh.model.intervals import Interval
 from gammamesh.model.reading import LogPosition
 from gammamesh.protocol.codec.bit_struct import (
     MAX_INTEGER,
@@ -43,11 +44,15 @@ TermEntries = tuple[tuple[int, Payload], ...]
 
 
 class Probe(Struct, frozen=True):
-    """Asks for a `Status`. Serves as recovery poll, pre-vote request and ping of a quiet leader."""
+    """Asks for a `Status`. Serves as recovery poll, pre-vote request and ping of a quiet leader.
+
+    A leader answers only if `is_poll`, and otherwise with its next broadcast.
+    """
 
     poll_id: int
     last: LogPosition
     is_pre_vote: bool = False
+    is_poll: bool = False
 
 
 class Status(Struct, frozen=True):
@@ -99,7 +104,8 @@ class Reject(Struct, frozen=True):
 
     With `needs_data`, it has failed to rebuild one of them from its reference. `next_gap` holds the
     first and last index of the next entries that it lacks. `received_index` is that of the newest
-    entry in its buffer, or 0 unless it is a voter.
+    entry in its buffer, or 0 unless it is a voter. With `awaits_snapshot`, a former leader is
+    sending it a snapshot, so it needs no repair yet.
     """
 
     term: int
@@ -109,12 +115,13 @@ class Reject(Struct, frozen=True):
     needs_data: bool = False
     next_gap: tuple[int, int] | None = None
     received_index: int = 0
+    awaits_snapshot: bool = False
 
 
 class SnapshotChunk(Struct, frozen=True):
     """`checksum` is the CRC-32 of all `byte_count` bytes, and identifies the transfer.
 
-    `attempt` rises whenever the leader rewinds, so that it can ignore obsolete answers.
+    `attempt` rises whenever the sender rewinds, so that it can ignore obsolete answers.
     """
 
     term: int
@@ -135,6 +142,27 @@ class SnapshotAck(Struct, frozen=True):
     has_gap: bool
 
 
+class SnapshotRequest(Struct, frozen=True):
+    """Asks a former leader for the rest of its snapshot with `checksum`."""
+
+    checksum: int
+    offset: int
+
+
+class FetchRequest(Struct, frozen=True):
+    """Asks a peer for the entries at these log indexes. It replaces the earlier request."""
+
+    gaps: tuple[Interval, ...]
+
+
+class FetchReply(Struct, frozen=True):
+    """The data of consecutive entries of `entry_term`."""
+
+    previous: LogPosition
+    entry_term: int
+    entries: tuple[bytes, ...]
+
+
 class ShortAppend(Struct, frozen=True):
     """Entries of the leader's term behind another. `commit_offset` is relative to that entry."""
 
@@ -152,7 +180,9 @@ class ShortAck(Struct, frozen=True):
 
 
 TermMessage = VoteRequest | Vote | Append | Ack | Reject | SnapshotChunk | SnapshotAck
-Message = Probe | Status | TermMessage | ShortAppend | ShortAck
+FetchMessage = SnapshotRequest | FetchRequest | FetchReply
+Message = Probe | Status | TermMessage | ShortAppend | ShortAck | FetchMessage
+AddressedMessage = tuple[tuple[int, ...], Message, Delivery]
 
 
 def compute_entry_digest(data: bytes) -> int:
@@ -181,7 +211,7 @@ def shorten_answer(answer: Ack | Reject) -> Ack | ShortAck | Reject:
 
 def validate_terms(message: TermMessage, sender_rank: int, replica_count: int) -> None:
     """Raise `ProtocolError` for terms that no correct replica of rank `sender_rank` sends."""
-    is_request = isinstance(message, VoteRequest | Append | SnapshotChunk)
+    is_request = isinstance(message, VoteRequest | Append)
     if is_request and message.term % replica_count != sender_rank:
         raise ProtocolError(f"term {message.term} does not belong to rank {sender_rank}")
     if isinstance(message, Append):
@@ -201,6 +231,9 @@ _LONG_TYPES: tuple[type[Message], ...] = (
     Reject,
     SnapshotChunk,
     SnapshotAck,
+    SnapshotRequest,
+    FetchRequest,
+    FetchReply,
 )
 _Offset = Annotated[int, Meta(ge=-MAX_INTEGER)]
 _APPEND_HEADER_CODEC = build_codec(tuple[int, _Offset, int, _Offset, tuple[_Offset, ...]])

@@ -17,6 +17,8 @@ class PeerContacts:
 
     def __init__(self, peer_ranks: list[int]) -> None:
         self.times = dict.fromkeys(peer_ranks, -math.inf)
+        self.joined_at = -math.inf
+        """When a peer last started a session."""
         self.loss_margin_s = 0.0
         self._message_times = dict(self.times)
         self._silence_count = 0.0

@@ -5,26 +5,17 @@ follower reports.
 """
 
 import math
-import zlib
-from collections.abc import Callable, Mapping
-from dataclasses import dataclass
+from collections.abc import Mapping
 
 from gammamesh.consensus.limits import REPAIR_TIMEOUT_S, SizeLimits
 from gammamesh.consensus.log import RaftLog
 from gammamesh.consensus.messages import Ack, Append, Payload, Reject, SnapshotAck, SnapshotChunk
+from gammamesh.consensus.transfer import SnapshotSource, SnapshotTransfer
 from gammamesh.consensus.types import Snapshot
 from gammamesh.model.reading import LogPosition
 
-SNAPSHOT_COST_FACTOR = 1.5
-"""Entries may cost more than a snapshot: they fill the archive, and outlast a change of leader."""
-
-
-@dataclass
-class SnapshotTransfer:
-    snapshot: Snapshot
-    next_offset: int | None = 0
-    """None once the last chunk is sent."""
-    acknowledged_offset: int = 0
+SNAPSHOT_COST_FACTOR = 2.0
+"""Entries may cost more than a snapshot: two replicas send them, and they fill the archive."""
 
 
 class FollowerStream:
@@ -34,7 +25,7 @@ class FollowerStream:
         self,
         log: RaftLog,
         size_limits: SizeLimits,
-        make_snapshot: Callable[[], Snapshot | None],
+        snapshots: SnapshotSource,
         now: float,
     ) -> None:
         self.match_index = 0
@@ -50,21 +41,20 @@ class FollowerStream:
         """When the stream last held unsent data for the follower."""
         self._log = log
         self._size_limits = size_limits
-        self._make_snapshot = make_snapshot
+        self._snapshots = snapshots
         self._first_index, self._next_index, self._last_index = 1, 1, 0
         """The gap that is being filled, and its first unsent entry."""
         self._data_index = 0
         """The entries through this one are sent whole."""
         self._reliable_indexes: set[int] = set()
         """Those of the unacknowledged entries that the radio repeats by itself."""
-        self._attempt = 1
         self._transfer: SnapshotTransfer | None = None
         self._snapshot_threshold_bytes: float = size_limits.log_catch_up_bytes
 
     @property
     def has_unsent_data(self) -> bool:
         if self._transfer is not None:
-            return self._transfer.next_offset is not None
+            return self._transfer.has_unsent_data
         return self._next_index <= self._last_index
 
     @property
@@ -74,7 +64,9 @@ class FollowerStream:
     def count_unsent_messages(self) -> float:
         """Return about how many messages fill the rest of the gap, less one."""
         log, previous_index = self._log, self._next_index - 1
-        if self._transfer is not None or previous_index < log.base.log_index:
+        if self._transfer is not None:
+            return self._transfer.unsent_bytes / self._size_limits.message_bytes
+        if previous_index < log.base.log_index:
             return math.inf
         byte_count = log.count_bytes(previous_index, max(previous_index, self._last_index - 1))
         return byte_count / self._size_limits.message_bytes
@@ -91,6 +83,23 @@ class FollowerStream:
         """Have the first repair of a gap omit the entries of a reliable broadcast."""
         unacknowledged = (item for item in self._reliable_indexes if item > self.match_index)
         self._reliable_indexes = {*unacknowledged, *log_indexes}
+
+    def share_message(self, message: Append | SnapshotChunk, now: float) -> bool:
+        """Return whether another stream's `message` fills this gap too, and count it as sent."""
+        if isinstance(message, SnapshotChunk):
+            return self._transfer is not None and self._transfer.share_chunk(message, now)
+        first_index = message.previous.log_index + 1
+        end_index = first_index + len(message.entries)
+        indexes = range(max(first_index, self._next_index), min(end_index, self._last_index + 1))
+        has_references = any(payload.digest is not None for _, payload in message.entries)
+        if self._transfer or not indexes or (has_references and indexes[0] <= self._data_index):
+            return False
+        self.busy_at = now
+        if indexes[0] == self._next_index:
+            self._next_index = indexes.stop
+        else:
+            self.record_reliable_entries(indexes)
+        return True
 
     def cancel(self) -> None:
         """Send nothing more until the follower reports a gap again."""
@@ -118,11 +127,12 @@ class FollowerStream:
         if is_known and not reject.needs_snapshot:
             self._skip_through(reject.hint.log_index)  # Its acknowledgement may have been lost.
         is_overdue = not self.has_unsent_data and now > self.busy_at + REPAIR_TIMEOUT_S
-        if self._transfer is not None:
-            if is_overdue:
-                self._resume_transfer(self._transfer, self._transfer.acknowledged_offset)
+        if reject.awaits_snapshot:
+            self.cancel()
+        elif self._transfer is not None:
+            self._transfer.resume_if_overdue(now)
         elif reject.needs_snapshot:
-            self._start_transfer(self._request_snapshot())
+            self._start_transfer(self._snapshots.request_snapshot(0, now), now)
         elif (
             is_overdue
             or (reject.needs_data and reject.hint.log_index >= self._data_index)
@@ -137,17 +147,18 @@ class FollowerStream:
             self._skip_held_entries(reject)
 
     def receive_snapshot_ack(self, ack: SnapshotAck) -> None:
-        if self._transfer is not None and ack.attempt == self._attempt:
-            self._transfer.acknowledged_offset = ack.offset
-            if ack.has_gap:
-                self._resume_transfer(self._transfer, ack.offset)
-
-    def build_message(self, references: Mapping[int, Payload]) -> Append | SnapshotChunk | None:
-        """Return the next snapshot chunk or entries. Requires `has_unsent_data`."""
-        if self._transfer is None:
-            self._choose_snapshot_or_log()
         if self._transfer is not None:
-            return self._build_chunk(self._transfer, self._transfer.next_offset or 0)
+            self._transfer.receive_ack(ack)
+
+    def build_message(
+        self, references: Mapping[int, Payload], now: float
+    ) -> Append | SnapshotChunk | None:
+        """Return the next snapshot chunk or entries. Requires `has_unsent_data`."""
+        self.busy_at = now
+        if self._transfer is None:
+            self._choose_snapshot_or_log(now)
+        if self._transfer is not None:
+            return self._transfer.build_chunk(self._log.term, self._size_limits.message_bytes, now)
         while self._data_index < self._next_index <= self._last_index:
             if self._next_index not in self._reliable_indexes:
                 break
@@ -184,42 +195,24 @@ class FollowerStream:
         else:
             self._last_index = min(self._last_index, self._next_index - 1)
 
-    def _choose_snapshot_or_log(self) -> None:
+    def _choose_snapshot_or_log(self, now: float) -> None:
         log, previous_index = self._log, self._next_index - 1
         if previous_index < log.base.log_index:
-            self._start_transfer(self._request_snapshot())
+            self._start_transfer(self._snapshots.request_snapshot(self._next_index, now), now)
         elif previous_index < (last_index := min(log.applied_index, self._last_index)):
             missing_bytes = log.count_bytes(previous_index, last_index)
             if missing_bytes > self._snapshot_threshold_bytes and (
-                snapshot := self._request_snapshot()
+                snapshot := self._snapshots.request_snapshot(self._next_index, now)
             ):
+                last_index = min(last_index, snapshot.position.log_index)
                 self._snapshot_threshold_bytes = max(
                     SNAPSHOT_COST_FACTOR * len(snapshot.data), self._size_limits.log_catch_up_bytes
                 )
-                if missing_bytes > self._snapshot_threshold_bytes:
-                    self._start_transfer(snapshot)
+                if log.count_bytes(previous_index, last_index) > self._snapshot_threshold_bytes:
+                    self._start_transfer(snapshot, now)
 
-    def _request_snapshot(self) -> Snapshot | None:
-        """One whose export took so long that the log no longer continues it is useless."""
-        snapshot = self._make_snapshot()
-        return snapshot if snapshot and snapshot.position >= self._log.base else None
-
-    def _start_transfer(self, snapshot: Snapshot | None) -> None:
+    def _start_transfer(self, snapshot: Snapshot | None, now: float) -> None:
         """Until there is a snapshot, each rejection leads here again."""
         self.cancel()
         if snapshot is not None:
-            self._transfer = SnapshotTransfer(snapshot)
-            self._resume_transfer(self._transfer, 0)
-
-    def _resume_transfer(self, transfer: SnapshotTransfer, offset: int) -> None:
-        self._attempt += 1
-        transfer.next_offset = min(offset, len(transfer.snapshot.data))
-
-    def _build_chunk(self, transfer: SnapshotTransfer, offset: int) -> SnapshotChunk:
-        position, data = transfer.snapshot
-        end = offset + self._size_limits.message_bytes
-        transfer.next_offset = end if end < len(data) else None
-        checksum = zlib.crc32(data)
-        return SnapshotChunk(
-            self._log.term, self._attempt, position, checksum, len(data), offset, data[offset:end]
-        )
+            self._transfer = self._snapshots.start_transfer(snapshot, now)

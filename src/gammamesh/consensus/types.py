@@ -1,5 +1,6 @@
 """The values that consensus exchanges with storage and with the replicated state machine."""
 
+from collections.abc import Callable
 from enum import Enum, auto
 from typing import NamedTuple
 
@@ -82,6 +83,10 @@ class Delivery(Enum):
     """Urgent, and repeated by the radio: a repair, or an entry that spans several frames."""
     BULK = auto()
     """Reliable, and mostly in idle air time."""
+
+
+GetBacklogBytes = Callable[[int, Delivery], int]
+"""Returns the bytes that the radio will send before a new message to that rank."""
 
 
 class Outgoing(NamedTuple):

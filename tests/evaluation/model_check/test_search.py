@@ -12,6 +12,7 @@ from gammamesh.evaluation.model_check.search import Bounds, Search
         Bounds(max_term=3, delayed_count=0, restart_count=0),
         Bounds(max_term=2, delayed_count=0, restart_count=1, rollback_count=1),
         Bounds(max_term=2, delayed_count=0, restart_count=0, proposal_count=1, has_references=True),
+        Bounds(max_term=2, delayed_count=0, restart_count=0, has_fetches=True),
     ],
 )
 def test_no_interleaving_loses_a_committed_entry(bounds):
@@ -32,7 +33,12 @@ def test_search_finds_the_loss_when_a_rule_is_removed(name):
 
 @pytest.mark.parametrize(
     "name",
-    ["skips the digest", "acknowledges a buffered entry", "keeps any entry of an earlier leader"],
+    [
+        "skips the digest",
+        "acknowledges a buffered entry",
+        "keeps any entry of an earlier leader",
+        "trusts a fetched entry",
+    ],
 )
 def test_search_finds_the_violation_when_a_follower_acknowledges_what_it_lacks(name):
     mutate, bounds = MUTANTS[name]

@@ -2,7 +2,8 @@
 
 Time is abstracted away: the clock stands still, and the search fires each timer event whenever it
 likes. Every pre-vote succeeds, followers forget their leader and commit index at once, and a leader
-may broadcast any entry again; these only add behaviours. A reference is rebuilt at any time,
+may broadcast any entry again; these only add behaviours. So does a peer that sends any entry of its
+log without a request for it. A reference is rebuilt at any time,
 rightly or wrongly. Writes are durable at once: losing them is a special case of an old disk.
 Snapshots and the short wire form are left to the randomized tests.
 """
@@ -15,7 +16,13 @@ from typing import Any, NamedTuple
 
 from gammamesh.consensus.leader import Leadership
 from gammamesh.consensus.limits import SizeLimits
-from gammamesh.consensus.messages import Payload, Status, compute_entry_digest, encode_message
+from gammamesh.consensus.messages import (
+    FetchReply,
+    Payload,
+    Status,
+    compute_entry_digest,
+    encode_message,
+)
 from gammamesh.consensus.node import RaftNode, Role
 from gammamesh.consensus.types import Delivery, Entry, Snapshot, StoredState
 from gammamesh.model.reading import LOG_START, LogPosition
@@ -30,16 +37,22 @@ IGNORED_ATTRIBUTES = frozenset(
     {
         "_log",
         "_end_offsets",
-        "_make_snapshot",
+        "_snapshots",
         "_rebuild_entry",
         "size_limits",
         "_size_limits",
     }  # Aliases and constants.
-    | {"confirmed_write_count", "_retry_count", "_leader_commit_index"}  # Counters for timers.
+    | {
+        "confirmed_write_count",
+        "_retry_count",
+        "_last_vote",
+        "_leader_commit_index",
+    }  # Counters for timers.
     | {"_undurable_commits"}  # Empty, because writes are durable at once.
     | {"confirmed_round", "is_caught_up", "log_gap"}  # Outputs.
     | {"received_index", "_sent_index_at_commit"}  # Inputs of `confirmed_round` alone.
-    | {"next_index", "_next_index", "_first_index", "_last_index", "_attempt"}  # Flow control.
+    | {"_fetch_client", "_fetch_server", "_hint_index", "joined_at"}  # See `build_fetch_replies`.
+    | {"next_index", "_next_index", "_first_index", "_last_index"}  # Flow control.
     | {
         "is_synchronized",
         "_has_matched",
@@ -117,12 +130,16 @@ def build_fingerprint(value: Any) -> Hashable:
 class Automaton:
     """`nodes[state]` must not be changed. `mutate` alters each started node, to plant a bug.
 
-    Poll ids only tell delayed answers from fresh ones. Without `has_poll_ids` they stay 0.
+    Poll ids only tell delayed answers from fresh ones. Without `has_poll_ids` they stay 0. Without
+    `has_fetches`, a follower forgets the position that would confirm a fetched entry.
     """
 
-    def __init__(self, mutate: Callable[[RaftNode], None] | None, has_poll_ids: bool) -> None:
+    def __init__(
+        self, mutate: Callable[[RaftNode], None] | None, has_poll_ids: bool, has_fetches: bool
+    ) -> None:
         self.nodes: list[RaftNode] = []
         self._has_poll_ids = has_poll_ids
+        self._has_fetches = has_fetches
         self._mutate = mutate
         self._states: dict[Hashable, int] = {}
         self._start_states: dict[tuple[int, Disk], int] = {}
@@ -150,6 +167,14 @@ class Automaton:
         log = self.nodes[state].log
         return Disk(log.term, tuple(log.read_entries(1, 1 << 30)))
 
+    def build_fetch_replies(self, state: int) -> list[bytes]:
+        """Return a reply for each entry of the log. Requests only choose among these."""
+        log = self.nodes[state].log
+        return [
+            encode_message(FetchReply(log.get_position(log_index - 1), term, (data,)))
+            for log_index, term, data in self.read_disk(state).entries
+        ]
+
     def step(self, state: int, event: Event, argument: Hashable = None) -> Transition:
         key = (state, event, argument)
         transition = self._transitions.get(key)
@@ -159,6 +184,8 @@ class Automaton:
 
     def _intern(self, node: RaftNode) -> int:
         node.recovery.poll_id *= self._has_poll_ids
+        if not self._has_fetches:
+            node.receiver._leader_last = None
         state = self._states.setdefault(build_fingerprint(node), len(self.nodes))
         if state == len(self.nodes):
             self.nodes.append(node)

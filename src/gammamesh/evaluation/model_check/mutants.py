@@ -6,7 +6,7 @@ from typing import NamedTuple
 
 from gammamesh.consensus.follower import LogReceiver
 from gammamesh.consensus.log import RaftLog
-from gammamesh.consensus.messages import Ack, Append, Payload, Reject
+from gammamesh.consensus.messages import Ack, Append, FetchReply, Payload, Reject
 from gammamesh.consensus.node import RaftNode
 from gammamesh.consensus.recovery import Recovery
 from gammamesh.evaluation.model_check.search import Bounds
@@ -48,6 +48,14 @@ class ReceiverWithEarlyAcks(LogReceiver):
 class ReceiverWithoutTermCheck(LogReceiver):
     def _is_confirmed(self, position: LogPosition, leader_position: LogPosition) -> bool:
         return position.log_index <= leader_position.log_index
+
+
+class ReceiverWithTrustedFetches(LogReceiver):
+    def receive_fetched(self, reply: FetchReply, is_voter: bool) -> list[Ack | Reject]:
+        if reply.previous.log_index >= (self._leader_last or LOG_START).log_index:
+            return []
+        entries = tuple((reply.entry_term, Payload(data)) for data in reply.entries)
+        return self.receive_append(Append(self._log.term, reply.previous, 0, entries), is_voter)
 
 
 class NodeWithReceiver(RaftNode):
@@ -99,6 +107,10 @@ MUTANTS = {
     ),
     "keeps any entry of an earlier leader": Mutant(
         partial(replace_receiver, ReceiverWithoutTermCheck), Bounds(2, 0, 0, proposal_count=1)
+    ),
+    "trusts a fetched entry": Mutant(
+        partial(replace_receiver, ReceiverWithTrustedFetches),
+        Bounds(2, 0, 0, proposal_count=1, has_fetches=True),
     ),
     "trusts its disk, as plain Raft does": Mutant(trust_disk, ONE_ROLLBACK),
     "votes below the polled log positions": Mutant(remove_floor, ONE_ROLLBACK),

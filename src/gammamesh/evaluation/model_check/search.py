@@ -32,8 +32,8 @@ class Bounds(NamedTuple):
     `rollback_count` of the `restart_count` restarts may find an empty disk or any earlier
     state of it. Witnesses report the highest commit if there can be a rollback, else nothing.
     A broadcast reaches any of its addressees. With `has_references`, a proposed entry may also go
-    by reference. `max_depth` counts transitions, each of which may include a request and its
-    answers.
+    by reference. With `has_fetches`, a replica that does not lead may send any of its entries.
+    `max_depth` counts transitions, each of which may include a request and its answers.
     """
 
     max_term: int
@@ -45,6 +45,7 @@ class Bounds(NamedTuple):
     max_poll_id: int = 3
     max_depth: float = math.inf
     has_references: bool = False
+    has_fetches: bool = False
 
 
 class Faults(NamedTuple):
@@ -96,7 +97,7 @@ class Search:
 
     def __init__(self, bounds: Bounds, mutate: Callable[[RaftNode], None] | None = None) -> None:
         self._bounds = bounds
-        self._automaton = Automaton(mutate, has_poll_ids=bounds.delayed_count > 0)
+        self._automaton = Automaton(mutate, bounds.delayed_count > 0, bounds.has_fetches)
         self._is_in_bounds: list[bool] = []
 
     def run(self) -> Result:
@@ -169,6 +170,10 @@ class Search:
                 yield from self._step(state._replace(faults=faults), rank, Event.PROPOSE)
             return
         yield from self._step(state, rank, Event.SEND_REQUESTS)
+        if self._bounds.has_fetches:
+            peers = tuple(peer for peer in RANKS if peer != rank)
+            for reply in self._automaton.build_fetch_replies(state.nodes[rank]):
+                yield from self._deliver(state, (), rank, peers, reply)
         if node.receiver.is_waiting and self._bounds.has_references:
             for data in (PROPOSED_DATA, WRONG_DATA):
                 yield from self._step(state, rank, Event.REBUILD, data)
@@ -238,14 +243,20 @@ class Search:
         committed = state.committed + tuple(e for e in committed if e not in state.committed)
         state = State(nodes, state.packets, state.faults, committed)
         yield label, state
-        for peer, payload in ((peer, payload) for peers, payload in outputs for peer in peers):
+        for peers, payload in outputs:
+            yield from self._deliver(state, label, rank, peers, payload)
+
+    def _deliver(
+        self, state: State, label: Label, rank: int, peers: tuple[int, ...], payload: bytes
+    ) -> Successors:
+        for peer in peers:
             if get_link(rank, peer) in state.faults.broken_links:
                 continue
             for steps, successor in self._step(state, peer, Event.RECEIVE, (rank, payload)):
                 yield label + steps, successor
             if len(state.packets) < self._bounds.delayed_count:
                 packets = tuple(sorted((*state.packets, (rank, peer, payload))))
-                yield label, State(nodes, packets, state.faults, committed)
+                yield label, state._replace(packets=packets)
 
     def _check_bounds(self, state: int) -> bool:
         bounds = self._bounds

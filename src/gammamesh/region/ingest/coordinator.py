@@ -142,8 +142,9 @@ class Ingest:
         self._handled_s = time_s
         self._requeue(time_s, now)
         self._pending.add_arrivals(self._state.ledger, int(log_time) + MAX_FUTURE_S)
-        if self._appender.tail is not None:
-            self._appender.references.are_heads_shared = now >= self._shared_from and not (
+        if self._appender.tail is not None and raft.leadership is not None:
+            is_joined = now >= self._shared_from and raft.leadership.accepts_references(now)
+            self._appender.references.are_heads_shared = is_joined and not (
                 awaits_forwards or any(map(self._gateway.has_unshared_heads, self._peer_addresses))
             )
             self._appender.append(self._appender.tail, time_s, now)

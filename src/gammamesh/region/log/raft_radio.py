@@ -13,7 +13,8 @@ from gammamesh.region import messages
 IDLE_S, MAX_BULK_INTERVAL_S = 0.03, 2.5
 """A message of a catch-up starts once the transmitter has been idle this long, or this often.
 
-It takes a whole frame. At a bulk priority the radio would cut it, and halve its rate.
+It takes a whole frame. At a bulk priority the radio would cut it, and halve its rate. A follower
+only adds to what the leader sends, so it uses nothing but idle time.
 """
 MAX_UNCOMMITTED_COUNT, CONGESTED_BULK_INTERVAL_S = 3, 6.0
 """While more entries or a decision await their commit, it starts only this often."""
@@ -32,6 +33,8 @@ class CatchUpPacer:
 
     def get_due_time(self, peer: int) -> float:
         log, free_at = self._raft.log, self._radio.get_busy_until(peer)
+        if not self._raft.is_leader:
+            return free_at + IDLE_S
         is_congested = log.last.log_index - log.commit_index > MAX_UNCOMMITTED_COUNT
         if is_congested or self.has_uncommitted_decision:
             return max(self.sent_at + CONGESTED_BULK_INTERVAL_S, free_at)
@@ -73,7 +76,9 @@ class RaftRadio:
                 continue
             desks = select_listeners(payload) if delivery is not Delivery.BULK else []
             payload = (messages.OVERHEARD_RAFT if desks else messages.RAFT) + payload
-            radio.multicast(peers + desks, payload, Priority.CONTROL, now, reliable=is_reliable)
+            radio.multicast(
+                peers + desks, payload, get_priority(delivery), now, reliable=is_reliable
+            )
             if delivery is Delivery.BULK:
                 self.pacer.sent_at = now
                 continue
@@ -90,7 +95,12 @@ class RaftRadio:
         radio, peer = self._radio, self._addresses[rank]
         if delivery is Delivery.BULK and now < self.pacer.get_due_time(peer):
             return sys.maxsize
-        return radio.get_backlog_bytes(peer, Priority.CONTROL)
+        return radio.get_backlog_bytes(peer, get_priority(delivery))
+
+
+def get_priority(delivery: Delivery) -> Priority:
+    """New entries and answers go ahead of a catch-up, and of its retransmissions."""
+    return Priority.FRESH if delivery is Delivery.BULK else Priority.CONTROL
 
 
 def get_free_time(radio: Radio, peers: Iterable[int]) -> float:
