@@ -55,6 +55,9 @@ class Log:
         rows, slots = np.nonzero(block >= 0)
         return np.array([slots << TIME_BITS | rows + first_s, block[rows, slots]])
 
+    def find_complete_s(self, _=None) -> int:
+        return 0
+
     def read_segment(self, _: int) -> LogSegment:
         return LogSegment(self.read_packed_readings(0, self.time_s), 0, self.time_s, True)
 
