@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Iterator
+from typing import NamedTuple
 
 import numpy as np
 
@@ -56,6 +57,10 @@ DRY_RELIEF_SIGMAS, WET_RELIEF_SIGMAS = 0.4, 0.9
 RETEST_SHARE, MIN_RETEST_AGE_S, WEAK_RETEST_S = 1 / 120, 45, 8
 """[tuned] A peak is tested again after this share of its age for each nat that it lacks."""
 
+MAX_RETEST_S, RETEST_GROWTH = 8, 1.3
+"""[tuned] Reviews for moving sources retest a peak after this long at the latest, and at once if
+its squared z has grown by this factor."""
+
 JOINT_STEP_RETEST_S = 4
 """[spec] For the CPU: between the tests of a doubled detector's neighbors."""
 
@@ -78,6 +83,16 @@ RIVAL_CAUSES = {
     Hypothesis.WIDE_OBSTRUCTION: Cause.OBSTRUCTION,
     Hypothesis.RAIN_EDGE: Cause.RAIN,
 }
+
+
+class _OpenPeak(NamedTuple):
+    """What the last test of an unexplained peak found, at the squared z `squares`."""
+
+    squares: float
+    tested_s: int
+    due_s: int
+    candidate: Candidate
+    suspect: tuple[Point, Cause] | None
 
 
 class ChangeDetector:
@@ -121,6 +136,7 @@ class ChangeDetector:
             geometry, thresholds, state.changes, screen, classifier, alarm_test
         )
         self.suspects: list[tuple[Point, Cause]] = []
+        self._open_peaks: dict[int, _OpenPeak] = {}
         self.has_unresolved_drop = False
         self.examined = np.zeros(geometry.slot_count)
         self.due_s = NEVER_S
@@ -140,6 +156,8 @@ class ChangeDetector:
                 return fit
             fit = self._history.fit(end_s, is_fine=True)
         moving = [track for track in state.tracks if track.state is TrackState.MOVING]
+        if not (moving and is_fine):
+            self._open_peaks.clear()
         self._movers.follow_motion(moving, fit)
         has_pending_reports = self._incidents.has_pending_reports
         if has_pending_reports:
@@ -157,6 +175,7 @@ class ChangeDetector:
             is_changed = self._incidents.merge_tracks() or any(accept(fit) for accept in steps)
             if not (is_changed or self._scene.review(fit)):
                 break
+            self._open_peaks.clear()
             fit = self._history.fit(end_s, is_fine=True)
         else:
             self._schedule(1)
@@ -221,31 +240,48 @@ class ChangeDetector:
         return squares
 
     def _accept_rise(self, fit: Fit) -> bool:
-        thresholds, earlier = self._thresholds, list[Candidate]()
+        """A moving source needs a review every few seconds, in which a peak awaits its own turn."""
+        known, self._open_peaks = self._open_peaks, {}
         for slot, squares in self._list_peaks(fit, 1.0):
-            candidate = self._classifier.classify_rise(fit, slot, squares, thresholds.suspicion)
-            nats, age_s = candidate.nats[Hypothesis.SOURCE], candidate.count_seconds(fit)
-            if candidate.get_highest() >= thresholds.suspicion:
-                if self._explain_rise(candidate, _take_best_source(candidate, earlier), fit):
-                    return True
-            elif self._accept_passage(candidate, fit):
+            peak = known.get(slot)
+            if peak is None or self._is_retest_due(peak, squares):
+                peak = self._test_peak(fit, slot, squares)
+            if peak is None:
                 return True
-            earlier.append(candidate)
-            margin = candidate.get_margin(Hypothesis.SOURCE)
-            if margin > -PARAMETERS.exclusion_nats:
-                others, departure_shortfall = self._alarm_test.split_departures(candidate)
-                shortfall = max(
-                    thresholds.alarm - nats,
-                    2 * (thresholds.corroboration - others.get_margin(Hypothesis.SOURCE)),
-                    2 * departure_shortfall,
-                    0,
-                )
-                delay_s = max(age_s, MIN_RETEST_AGE_S) * RETEST_SHARE * (1 + shortfall)
-                self._schedule(delay_s if nats > 0 else WEAK_RETEST_S)
-                is_near = is_near_region(self._geometry, candidate.point)
-                if nats >= thresholds.suspicion and is_near:
-                    self.suspects.append((candidate.point, _find_cause(candidate, fit)))
+            self._open_peaks[slot], self.due_s = peak, min(self.due_s, peak.due_s)
+            self.suspects += filter(None, [peak.suspect])
         return False
+
+    def _is_retest_due(self, peak: _OpenPeak, squares: Floats) -> bool:
+        is_grown = bool(squares.max() > RETEST_GROWTH * peak.squares)
+        return is_grown or self._state.time_s >= min(peak.due_s, peak.tested_s + MAX_RETEST_S)
+
+    def _test_peak(self, fit: Fit, slot: int, squares: Floats) -> _OpenPeak | None:
+        """Return None if the peak at `slot` is explained, which changes the model."""
+        thresholds, suspect = self._thresholds, None
+        others_due_s, self.due_s = self.due_s, NEVER_S
+        candidate = self._classifier.classify_rise(fit, slot, squares, thresholds.suspicion)
+        nats, age_s = candidate.nats[Hypothesis.SOURCE], candidate.count_seconds(fit)
+        if candidate.get_highest() >= thresholds.suspicion:
+            earlier = [peak.candidate for peak in self._open_peaks.values()]
+            if self._explain_rise(candidate, _take_best_source(candidate, earlier), fit):
+                return None
+        elif self._accept_passage(candidate, fit):
+            return None
+        if candidate.get_margin(Hypothesis.SOURCE) > -PARAMETERS.exclusion_nats:
+            others, departure_shortfall = self._alarm_test.split_departures(candidate)
+            shortfall = max(
+                thresholds.alarm - nats,
+                2 * (thresholds.corroboration - others.get_margin(Hypothesis.SOURCE)),
+                2 * departure_shortfall,
+                0,
+            )
+            delay_s = max(age_s, MIN_RETEST_AGE_S) * RETEST_SHARE * (1 + shortfall)
+            self._schedule(delay_s if nats > 0 else WEAK_RETEST_S)
+            if nats >= thresholds.suspicion and is_near_region(self._geometry, candidate.point):
+                suspect = candidate.point, _find_cause(candidate, fit)
+        due_s, self.due_s = self.due_s, others_due_s
+        return _OpenPeak(float(squares.max()), self._state.time_s, due_s, candidate, suspect)
 
     def _explain_rise(self, candidate: Candidate, contested: Candidate, fit: Fit) -> bool:
         """Accept what `candidate` is, if the counts tell. Return whether the model has changed.
