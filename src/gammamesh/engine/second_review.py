@@ -4,7 +4,7 @@ from collections.abc import Callable
 
 import numpy as np
 
-from gammamesh.engine.arrays import NEVER_S, Point
+from gammamesh.engine.arrays import NEVER_S, Point, Span
 from gammamesh.engine.background import smoother
 from gammamesh.engine.background.calibration_removal import RemovalReviewer
 from gammamesh.engine.background.history import FINE_PAGE_COUNT, Fit, History
@@ -133,6 +133,16 @@ class SecondReview:
             self.assessment = self.assessment._replace(
                 is_excluded=False, limit_cps=None, cause=cause
             )
+
+    def withdraw_explanations(self, span: Span) -> None:
+        """Withdraw the faults and harmless changes that rest on `span`, whose tests were skipped.
+
+        Without those tests, a brief source passes for a bursting counter.
+        """
+        history = self.history
+        history.update_bins()
+        history.late_exposures.append((span, np.full(self.geometry.slot_count, span[1] - span[0])))
+        self._provisional.withdraw_outdated()
 
     def review_second(self, review_late_pages: Callable[[], None]) -> None:
         """Review the second `time_s`. At the end of a page, also verify onsets and merge bins."""

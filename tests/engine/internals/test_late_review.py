@@ -17,9 +17,9 @@ def test_a_follower_tests_a_backfill_in_short_calls(monkeypatch):
     _, monitor = start_backfill()
     fit_counts, fit_history = [], History.fit
 
-    def count_fit(history, end_s, *, is_fine):
+    def count_fit(history, end_s, **options):
         fit_counts[-1] += end_s <= monitor.time_s
-        return fit_history(history, end_s, is_fine=is_fine)
+        return fit_history(history, end_s, **options)
 
     monkeypatch.setattr(History, "fit", count_fit)
     for _ in range(6):
@@ -60,8 +60,8 @@ def test_a_rerun_pauses_within_a_review_once_the_present_waits(monkeypatch):
     def count_pause():
         pause_counts[-1] += 1
 
-    def record_fit(history, end_s, *, is_fine):
-        fit = fit_history(history, end_s, is_fine=is_fine)
+    def record_fit(history, end_s, **options):
+        fit = fit_history(history, end_s, **options)
         if history is not monitor.review.history:
             rerun_backlogs_s.append(read_backlog_s())
         return fit

@@ -205,7 +205,8 @@ class History:
         self._active = active
         self._slot_count = len(active)
         self.store = ReadingStore(field.geometry.nearest_slots)
-        self.store.pages, self.store.late_pages = state.pages, set(state.late_pages)
+        self.store.pages = state.pages
+        self.store.mark_late_pages(state.late_pages)
         self.cleaner = Cleaner(field.geometry, state, self.store)
         self.passages = Passages(state)
         self.fit_count = 0
@@ -267,8 +268,11 @@ class History:
             limits = np.full((len(edges_s) - 1, state.limits.shape[1]), np.inf, np.float32)
             self._replace_bins(len(state.limits), len(state.limits), edges_s, sums, limits)
 
-    def fit(self, end_s: int, *, is_fine: bool) -> Fit:
-        """Fit the counts before `end_s`. The newest are binned anew, by their age."""
+    def fit(self, end_s: int, *, is_fine: bool, omits_untested: bool = False) -> Fit:
+        """Fit the counts before `end_s`. The newest are binned anew, by their age.
+
+        If it `omits_untested`, those bins lack the late readings that no rerun has been given.
+        """
         offer_pause()
         state, prior = self._state, self._state.prior
         self.fit_count += 1
@@ -294,6 +298,8 @@ class History:
             counts = self._newest_counts[head_s, end_s]
         else:
             counts = self.read_counts(head_s, end_s)
+        if omits_untested:
+            counts = np.where(self.store.find_untested(head_s, end_s), NO_READING, counts)
         sums = append_sums(
             np.ascontiguousarray(state.sums), count, counts, edges_s[count:] - head_s
         )

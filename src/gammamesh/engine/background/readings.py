@@ -1,6 +1,6 @@
 """A region's raw counts in pages of PAGE_S seconds: the recent ones, and any that arrived late."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 
 import numpy as np
 from numpy.lib.stride_tricks import sliding_window_view
@@ -162,15 +162,38 @@ class ReadingStore:
         """When each late page last became due for a test."""
         self._partial_pages: set[int] = set()
         """Those that a late reading has opened. Their other readings may have been dropped."""
+        self._untested: dict[int, Flags] = {}
 
     def add_readings(self, slots: Indexes, times_s: Indexes, counts: Indexes, now_s: int) -> None:
         for number in np.unique(times_s // PAGE_S).tolist():
             is_known = number in self.pages or number in self._written_s
             if not is_known and number * PAGE_S < now_s - LATE_S:
                 self._partial_pages.add(number)
-            page = self._open_page(number)
+            was_read = (page := self._open_page(number)) >= 0
             oldest_s = _store_readings(page, number * PAGE_S, slots, times_s, counts)
-            self._mark_written(number, oldest_s, now_s)
+            self._mark_written(number, was_read, oldest_s, now_s)
+
+    def mark_late_pages(self, numbers: Iterable[int]) -> None:
+        """Count all readings of those pages as late and untested."""
+        for number in numbers:
+            self.late_pages.add(number)
+            self.deferred_pages.discard(number)
+            self._untested[number] = np.ones((PAGE_S, self._slot_count), bool)
+
+    def find_untested(self, first_s: int, end_s: int) -> Flags:
+        """Return the late readings [seconds, slots] that no rerun has been given."""
+        counts = join_pages(self._select_untested, first_s, end_s, end_s, self._slot_count)
+        return counts >= 0
+
+    def mark_tested(self, number: int, is_tested: Flags) -> None:
+        """Remove `is_tested` [the first seconds, slots] from the untested ones of page `number`."""
+        if number in self._untested:
+            self._untested[number][: len(is_tested)] &= ~is_tested
+
+    def _select_untested(self, number: int) -> Counts | None:
+        if number not in self._untested or number not in self.pages:
+            return None
+        return np.where(self._untested[number], self.pages[number], NO_READING)
 
     def list_filling_pages(self, is_own: Flags, now_s: int) -> set[int]:
         """Return the late pages that are about to get more readings. The others are due for a test.
@@ -256,11 +279,12 @@ class ReadingStore:
             offset = number * PAGE_S - first_s
             rows = counts[max(offset, 0) : offset + PAGE_S]
             is_new_page = number not in self.pages
-            target = self._open_page(number)[max(-offset, 0) :][: len(rows)]
+            was_read = (page := self._open_page(number)) >= 0
+            target = page[max(-offset, 0) :][: len(rows)]
             is_new = True if is_new_page else (target < 0) & (rows >= 0)
             np.copyto(target, rows, "unsafe", is_new)
             if is_new_page or np.any(is_new):
-                self._mark_written(number, first_s + max(offset, 0), now_s)
+                self._mark_written(number, was_read, first_s + max(offset, 0), now_s)
 
     def read(self, first_s: int, end_s: int, known_end_s: int) -> Counts:
         """Return the counts from one second before `first_s` through `end_s`.
@@ -286,6 +310,7 @@ class ReadingStore:
         ]
         for number in expired:
             del self.pages[number]
+            self._untested.pop(number, None)
         self._partial_pages.difference_update(expired)
         self._written_s = {key: s for key, s in self._written_s.items() if s > oldest_s}
         return expired
@@ -295,7 +320,7 @@ class ReadingStore:
             self.pages[number] = np.full((PAGE_S, self._slot_count), NO_READING, np.int32)
         return self.pages[number]
 
-    def _mark_written(self, number: int, oldest_s: int, now_s: int) -> None:
+    def _mark_written(self, number: int, was_read: Flags, oldest_s: int, now_s: int) -> None:
         if oldest_s != NEVER_S:
             self.changed_pages.add(number)
             self.oldest_write_s = min(self.oldest_write_s, oldest_s)
@@ -303,3 +328,6 @@ class ReadingStore:
             self.late_pages.add(number)
             self.deferred_pages.discard(number)
             self._written_s[number] = now_s
+            is_new = (self.pages[number] >= 0) & ~was_read
+            is_new[now_s - LATE_S - number * PAGE_S :] = False
+            self._untested[number] = is_new | self._untested.get(number, False)

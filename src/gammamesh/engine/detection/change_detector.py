@@ -6,7 +6,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from gammamesh.engine.arrays import NEVER_S, Floats, Point
+from gammamesh.engine.arrays import NEVER_S, Flags, Floats, Point
 from gammamesh.engine.background import smoother
 from gammamesh.engine.background.changes import ChangeKind
 from gammamesh.engine.background.history import Fit, History
@@ -17,12 +17,13 @@ from gammamesh.engine.detection.classifier import (
     Classifier,
     Hypothesis,
     measure_excesses,
+    select_onsets,
 )
 from gammamesh.engine.detection.competing_hypotheses import RivalChanges
 from gammamesh.engine.detection.dry_comparison import DryComparison
 from gammamesh.engine.detection.groups import find_restart
 from gammamesh.engine.detection.motion import ONSET_AGES_S, MotionTest
-from gammamesh.engine.detection.screen import Screen
+from gammamesh.engine.detection.screen import MIN_INFORMATION, Screen
 from gammamesh.engine.detection.thresholds import Thresholds
 from gammamesh.engine.geometry import Geometry
 from gammamesh.engine.incidents.events import Incidents
@@ -66,6 +67,9 @@ JOINT_STEP_RETEST_S = 4
 
 MIN_PASSAGE_NATS, PASSAGE_NATS_PER_S = 3.0, 8.0
 """[tuned] The weakest peak whose paths are tested, and about the most that a faint one gains."""
+
+MIN_LATE_NATS = 3.0
+"""[spec] A peak below the alarm threshold needs a rerun only if late readings add this much."""
 
 MIN_RISE_SQUARES_RATIO = 2.0
 """[tuned] A rise with this many times a drop's squared z is not that drop's end."""
@@ -191,13 +195,34 @@ class ChangeDetector:
             self._tracks.unsettled_point = None
         return fit
 
-    def has_rise(self, fit: Fit) -> bool:
-        """Return whether `fit`, which may end in the past, has a peak that a review would test."""
-        return any(
-            self._classifier.classify_rise(fit, slot, squares, math.inf).nats[Hypothesis.SOURCE]
-            >= MIN_PASSAGE_NATS
-            for slot, squares in self._list_peaks(fit, 1.0)
-        )
+    def has_late_rise(self, fit: Fit) -> bool:
+        """Return whether untested readings add to a peak of `fit` that a review would test.
+
+        Otherwise the reviews of that time, or a rerun, have had about the same evidence.
+        """
+        if not (peaks := list(self._list_peaks(fit, 1.0))):
+            return False
+        tested = self._history.fit(fit.end_s, is_fine=True, omits_untested=True)
+        slot_gains = (_compute_slot_nats(fit) - _compute_slot_nats(tested)).clip(0)
+        for slot, squares in peaks:
+            bounds = slot_gains[select_onsets(squares)] @ self._find_near_slots(slot)
+            if bounds.max() < MIN_PASSAGE_NATS / 2:
+                continue
+            if (nats := self._measure_source_nats(fit, slot, squares)) >= self._thresholds.alarm:
+                return True  # a few nats of its neighbors may decide against a rival
+            if nats >= MIN_PASSAGE_NATS:
+                gain = nats - self._measure_source_nats(tested, slot, squares)
+                if gain >= min(MIN_LATE_NATS, nats / 2):
+                    return True
+        return False
+
+    def _find_near_slots(self, slot: int) -> Flags:
+        geometry = self._geometry
+        distances_m = geometry.compute_distances_m(geometry.get_point(slot))
+        return distances_m <= PEAK_REACH * geometry.spacing_m
+
+    def _measure_source_nats(self, fit: Fit, slot: int, squares: Floats) -> float:
+        return self._classifier.classify_rise(fit, slot, squares, math.inf).nats[Hypothesis.SOURCE]
 
     def _forget_peaks(self) -> None:
         self.suspects, self.due_s, self._tracks.delay_s = [], NEVER_S, math.inf
@@ -221,10 +246,7 @@ class ChangeDetector:
             slot = int(squares.argmax()) % geometry.slot_count
             if squares[:, slot].max() < sigmas**2:
                 return
-            is_near = (
-                geometry.compute_distances_m(geometry.get_point(slot))
-                <= PEAK_REACH * geometry.spacing_m
-            )
+            is_near = self._find_near_slots(slot)
             is_used &= ~is_near
             if sign > 0:
                 self.examined[is_near] = 1
@@ -473,6 +495,13 @@ class ChangeDetector:
         is_read = fit.sums[1, candidate.bin_index :] @ candidate.template**2 > 0
         first_s = max(int(fit.edges_s[candidate.bin_index + is_read.argmax()]), candidate.onset[0])
         return self._tracker.add_track(estimate, steps, candidate.onset, first_s, fit.end_s - 1)
+
+
+def _compute_slot_nats(fit: Fit) -> Floats:
+    """Return the log likelihood ratio [onsets, slots] of each slot's likeliest rise."""
+    scores, informations = fit.outputs[:, smoother.SCORE], fit.outputs[:, smoother.INFORMATION]
+    nats: Floats = scores.clip(0) ** 2 / (2 * (np.abs(informations) + MIN_INFORMATION))
+    return nats
 
 
 def _take_best_source(candidate: Candidate, earlier: list[Candidate]) -> Candidate:

@@ -1,17 +1,19 @@
 """Finds the pages in which late readings may show a source, and has those scored again."""
 
+from collections.abc import Iterator
 from functools import partial
 
 import numpy as np
 
+from gammamesh.engine.arrays import Flags, Floats, Span
 from gammamesh.engine.background.changes import ChangeKind
-from gammamesh.engine.background.history import FINE_PAGE_COUNT
+from gammamesh.engine.background.history import FINE_PAGE_COUNT, Fit
 from gammamesh.engine.background.readings import LATE_S, PAGE_S, sum_rows
 from gammamesh.engine.detection.rerun import EngineFactory, Rerun
 from gammamesh.engine.pacing import BackgroundCall, get_backlog_s
 from gammamesh.engine.second_review import SecondReview
 from gammamesh.engine.tracking.past_sources import PastSources
-from gammamesh.engine.tracking.pauses import Pauses
+from gammamesh.engine.tracking.pauses import MIN_PAUSE_S, Pauses
 from gammamesh.engine.tracking.tracker import SIMULTANEOUS_S, is_late
 
 RECENT_S = LATE_S // 2
@@ -26,6 +28,9 @@ LEADER_FITS_PER_S, FOLLOWER_FITS_PER_S, MAX_FIT_CREDIT = 12, 2, 24
 LEADER_BACKLOG_S, FOLLOWER_BACKLOG_S = 0.5, 2.0
 """[spec] The tests pause once the present has waited this long, whatever the credit. A follower
 has a job only every 10 s."""
+
+MIN_LATE_SHARE = 0.25
+"""[spec] A smaller share of the information moves an estimate by less than half of its error."""
 
 BRIEF_RISE_S, BRIEF_RISE_SIGMAS = 4, 3.5
 """[tuned] A page is also tested as of the end of each such rise of one slot."""
@@ -44,8 +49,12 @@ class LateReview:
         self._pauses = Pauses(review.geometry, review.history, review.tables.locator)
         self._sources = PastSources(review.geometry, review.history, self._pauses)
         self._pending: set[int] = set()
+        self._suspected: set[int] = set()
+        """The pages whose test has called for a rerun that has not reached them yet."""
         self._rerun: Rerun | None = None
         self._rerun_end_s = 0
+        self._given: dict[int, Flags] = {}
+        """The untested readings of each page that the rerun has."""
         self._step: BackgroundCall | None = None
         self._charged_fit_count = 0.0
         self._max_backlog_s = LEADER_BACKLOG_S
@@ -81,6 +90,7 @@ class LateReview:
             if self._step is None:
                 if not self._has_spare_time():
                     return False
+                self._record_given(rerun.state.time_s + 1)
                 rerun.add_counts(self._store, self._rerun_end_s)
                 self._step = BackgroundCall(partial(rerun.review_next, self._rerun_end_s))
                 self._charged_fit_count = rerun.fit_count
@@ -100,26 +110,55 @@ class LateReview:
 
         A rerun that needs one of the pages that are `filling` waits for it.
         """
-        rerun, known_s = self._rerun, self._state.time_s - RECENT_S
+        rerun = self._rerun
         if rerun is None and not self._pending:
             return False
         number = self._rerun_end_s // PAGE_S if rerun else min(self._pending)
-        end_s = min((number + 1) * PAGE_S, known_s)
+        end_s = self._find_end_s(number)
         is_needed = rerun is not None and self._is_unsettled(rerun)
         if is_needed and number in filling:
             return False
-        if number in self._pending:
-            self._pending.remove(number)
-            self._fit_credit += 1
-            is_needed = is_needed or self._may_hide_source(number * PAGE_S, end_s)
+        is_needed = is_needed or self._test_pending_page(number)
+        self._pending.discard(number)
+        self._suspected.discard(number)
         if rerun is None and is_needed:
             geometry, first_s = self._review.geometry, (number - 1) * PAGE_S
             self._rerun = Rerun(geometry, self._state, first_s, self._create_engine)
         elif rerun is not None and not (is_needed and end_s > self._rerun_end_s):
-            self._sources.adopt_findings(rerun, is_last=True)
-            self._rerun = None
+            self._finish_rerun(rerun, number)
         self._rerun_end_s = end_s
         return True
+
+    def _finish_rerun(self, rerun: Rerun, number: int) -> None:
+        """Its readings then count as tested, so first test the pages whose windows hold them."""
+        self._sources.adopt_findings(rerun, is_last=True)
+        for later in range(number + 1, number + FINE_PAGE_COUNT - 1):
+            self._test_pending_page(later)
+        for given, is_given in self._given.items():
+            self._store.mark_tested(given, is_given)
+        self._rerun, self._given = None, {}
+
+    def _find_end_s(self, number: int) -> int:
+        return min((number + 1) * PAGE_S, self._state.time_s - RECENT_S)
+
+    def _test_pending_page(self, number: int) -> bool:
+        """Return whether page `number` needs a rerun. If not, it is no longer pending."""
+        if number in self._pending - self._suspected:
+            self._fit_credit += 1
+            if self._may_hide_source(number * PAGE_S, self._find_end_s(number)):
+                self._suspected.add(number)
+            else:
+                self._pending.remove(number)
+        return number in self._pending
+
+    def _record_given(self, first_s: int) -> None:
+        """Note the untested readings that the rerun gets in the pages from `first_s` on.
+
+        Its reviews of a page may precede later readings of it, so only the first copy counts.
+        """
+        for number in range(-(-first_s // PAGE_S), -(-self._rerun_end_s // PAGE_S)):
+            span = number * PAGE_S, min((number + 1) * PAGE_S, self._rerun_end_s)
+            self._given.setdefault(number, self._store.find_untested(*span))
 
     def _is_unsettled(self, rerun: Rerun) -> bool:
         """Return whether later pages may confirm, move or end a source that only `rerun` has."""
@@ -129,29 +168,46 @@ class LateReview:
         )
 
     def _may_hide_source(self, first_s: int, end_s: int) -> bool:
-        """Return whether those seconds have a rise, a pause, or a source fitted without them."""
-        spans = [
-            span
-            for change in self._state.changes.values()
-            for span in (change.start, change.end)
-            if change.kind is ChangeKind.SOURCE and change.passage is None
-            if span and span[1] - span[0] > SIMULTANEOUS_S
-        ]
-        spans += [(t.first_s, t.last_s + 1) for t in self._state.tracks if is_late(t)]
-        if any(first_s < high_s and low_s < end_s for low_s, high_s in spans):
-            return True
+        """Return whether untested readings add to a rise, a pause or a source of those seconds."""
+        reach_s = FINE_PAGE_COUNT * PAGE_S
+        for (low_s, high_s), excess in self._list_estimates():
+            span = max(low_s, first_s - reach_s), min(high_s, end_s + reach_s)
+            if max(low_s, first_s) < min(high_s, end_s) and self._is_untested(excess, span):
+                return True
         for time_s in (end_s, *self._list_brief_rises(end_s)):
             self._fit_credit -= 1
             fit = self._history.fit(time_s, is_fine=True)
-            if self._review.reviewer.has_rise(fit):
+            if self._review.reviewer.has_late_rise(fit):
                 return True
-            if time_s == end_s and any(
-                self._pauses.may_be_absent(track, fit, (first_s, end_s))
-                for track in self._state.tracks
-                if not self._review.incidents.is_remote(track)
-            ):
+            if time_s == end_s and self._may_hide_pause(fit, (first_s, end_s)):
                 return True
         return False
+
+    def _list_estimates(self) -> Iterator[tuple[Span, Floats]]:
+        """Yield the seconds and the excess of each ill-timed step, and of each past source."""
+        for change in self._state.changes.values():
+            if change.kind is ChangeKind.SOURCE and change.passage is None:
+                for span in filter(None, (change.start, change.end)):
+                    if span[1] - span[0] > SIMULTANEOUS_S:
+                        yield span, change.excess
+        for track in filter(is_late, self._state.tracks):
+            yield (track.first_s, track.last_s + 1), track.signal
+
+    def _may_hide_pause(self, fit: Fit, span: Span) -> bool:
+        parts = [(first_s, first_s + MIN_PAUSE_S) for first_s in range(*span, MIN_PAUSE_S)]
+        return any(
+            any(self._is_untested(track.signal, part) for part in parts)
+            and self._pauses.may_be_absent(track, fit, span)
+            for track in self._state.tracks
+            if not self._review.incidents.is_remote(track)
+        )
+
+    def _is_untested(self, excess: Floats, span: Span) -> bool:
+        """Return whether untested readings hold MIN_LATE_SHARE of the information on `excess`."""
+        (first_s, end_s), weights = span, excess**2
+        is_read = self._store.read(first_s + 1, end_s - 1, end_s) >= 0
+        untested = self._store.find_untested(first_s, end_s).sum(axis=0) @ weights
+        return bool(untested > MIN_LATE_SHARE * is_read.sum(axis=0) @ weights)
 
     def _list_brief_rises(self, end_s: int) -> list[int]:
         """Return a time for each BRIEF_RISE_S with a high slot, in the page before `end_s`.
