@@ -33,6 +33,14 @@ def test_a_new_leader_sends_only_the_gap_before_an_earlier_leaders_entries():
     assert [entry.term for entry in log.read_entries(1, 1000)] == [1, 1, 1, 1, 1, 2]
 
 
+def test_the_vote_request_confirms_entries_once_its_sender_leads():
+    log, receiver = start_next_term()
+    receiver.candidate_last = LogPosition(1, 5)
+    receiver.receive_append(build_append(2, (2, 6), [2]), True)
+    receiver.receive_append(build_append(2, (1, 1), [1]), True)
+    assert log.last == LogPosition(1, 5)
+
+
 def test_an_earlier_leaders_entries_are_not_appended_beyond_the_new_leaders():
     log, receiver = start_next_term()
     receiver.receive_append(build_append(2, (2, 7), []), True)

@@ -330,6 +330,19 @@ def test_restart_beside_a_dead_replica_resumes_only_through_the_witnesses():
     assert group.run_until_commit(5)
 
 
+def test_a_restarted_replica_votes_although_the_dead_leader_alone_held_its_last_entries():
+    group, leader, (restarted, other) = start_group()
+    group.has_witnesses, group.cut_links = False, {(leader, other)}
+    group.kill(restarted)
+    group.run_for(1.5)
+    group.start(restarted)
+    assert group.run_until(lambda: group.nodes[restarted].recovery.is_voter, 2)
+    assert group.nodes[leader].last_position > group.nodes[other].last_position
+    group.cut_links.add((leader, restarted))
+    group.kill(leader)
+    assert group.run_until_commit(8)
+
+
 def test_old_disk_does_not_elect_a_replica_that_lacks_committed_entries():
     group, leader, (rolled_back, lagging) = start_group()
     old_disk = group.disks[rolled_back].stored

@@ -62,6 +62,8 @@ class LogReceiver:
         """The last entry whose rebuilt data did not match its digest."""
         self._has_matched = False
         self._has_diverged = False
+        self.candidate_last: LogPosition | None = None
+        """That of the term's vote request. It is in the leader's log, if the term has a leader."""
         self._leader_last: LogPosition | None = None
         """The newest position that the leader has sent in this session."""
         self._hint_index: int | None = None
@@ -112,7 +114,7 @@ class LogReceiver:
 
     def suspend_buffer(self) -> None:
         self._unconfirmed, self._buffer = self._unconfirmed | self._buffer, {}
-        self._leader_last = None
+        self._leader_last = self.candidate_last = None
 
     def expand_append(self, message: ShortAppend) -> Append | None:
         """Return the full form, or None if this replica lacks the context that it assumes."""
@@ -129,6 +131,8 @@ class LogReceiver:
 
     def receive_append(self, message: Append, is_voter: bool) -> list[Ack | Reject]:
         previous = message.previous
+        if self.candidate_last is not None:
+            self._confirm_entries(self.candidate_last)
         self._confirm_entries(previous)
         for term, payload in message.entries:
             position = LogPosition(term, previous.log_index + 1)

@@ -54,6 +54,7 @@ class Leadership:
         self.next_index = log.last.log_index + 1
         """The first entry that has not been broadcast."""
         self.heartbeat_deadline = self._elected_at = self._sent_at = now
+        self._elected_last = log.last
         self._references: dict[int, Payload] = {}
         self._log = log
         self._contacts = contacts
@@ -237,6 +238,11 @@ class Leadership:
         indexes = [stream.received_index for stream in self.streams.values()]
         received_index = sorted([self._log.last.log_index, *indexes])[-self._quorum_size]
         return min(received_index, self._sent_index_at_commit)
+
+    def get_commit_bound(self) -> LogPosition:
+        """Return the last entry that may be committed. No other leader commits its own."""
+        log = self._log
+        return log.get_position(log.commit_index) if self._is_established() else self._elected_last
 
     def list_live_ranks(self) -> list[int]:
         """Return the addressees of a broadcast. Other messages to them share its tags."""

@@ -56,7 +56,10 @@ class Probe(Struct, frozen=True):
 
 
 class Status(Struct, frozen=True):
-    """`would_vote` is the pre-vote. `has_leader` is true on the leader itself, too."""
+    """`would_vote` is the pre-vote. `has_leader` is true on the leader itself, too.
+
+    A leader knows that none of its entries after `commit_bound` is committed.
+    """
 
     poll_id: int
     term: int
@@ -65,6 +68,7 @@ class Status(Struct, frozen=True):
     has_leader: bool
     would_vote: bool
     is_incomplete: bool = False
+    commit_bound: LogPosition | None = None
 
 
 class VoteRequest(Struct, frozen=True):

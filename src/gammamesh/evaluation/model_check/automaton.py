@@ -119,7 +119,7 @@ def build_fingerprint(value: Any) -> Hashable:
             if key not in IGNORED_ATTRIBUTES
         )
     if isinstance(value, Status):  # Recovery reads no other field once every timeout has passed.
-        return value.last, value.has_leader
+        return value.last, value.has_leader, value.commit_bound
     if isinstance(value, list):
         return tuple(value)
     if isinstance(value, Enum | type) or not hasattr(value, "__dict__"):

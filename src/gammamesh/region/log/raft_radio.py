@@ -27,6 +27,8 @@ class CatchUpPacer:
 
     def __init__(self, raft: RaftNode, radio: Radio) -> None:
         self.sent_at = -math.inf
+        self.size_fraction = 1.0
+        """The last message's part of a full one, and so of the interval."""
         self.has_uncommitted_decision = False
         self._raft = raft
         self._radio = radio
@@ -37,8 +39,9 @@ class CatchUpPacer:
             return free_at + IDLE_S
         is_congested = log.last.log_index - log.commit_index > MAX_UNCOMMITTED_COUNT
         if is_congested or self.has_uncommitted_decision:
-            return max(self.sent_at + CONGESTED_BULK_INTERVAL_S, free_at)
-        return max(min(self.sent_at + MAX_BULK_INTERVAL_S, free_at + IDLE_S), free_at)
+            return max(self.sent_at + self.size_fraction * CONGESTED_BULK_INTERVAL_S, free_at)
+        due_at = self.sent_at + self.size_fraction * MAX_BULK_INTERVAL_S
+        return max(min(due_at, free_at + IDLE_S), free_at)
 
 
 class RaftRadio:
@@ -81,6 +84,7 @@ class RaftRadio:
             )
             if delivery is Delivery.BULK:
                 self.pacer.sent_at = now
+                self.pacer.size_fraction = len(payload) / raft.size_limits.message_bytes
                 continue
             if not raft.is_leader:
                 radio.request_frame(peers[0], _close_frame, Priority.CONTROL, now)
