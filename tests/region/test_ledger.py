@@ -63,3 +63,26 @@ def test_entry_size_is_near_the_entropy(rate_cps, silent_count, max_bits):
         readings = [(slot, time_s, int(count)) for slot, count in enumerate(counts)]
         sizes.append(len(ledger.append_packed(time_s, pack_readings(readings), [])))
     assert 8 * np.mean(sizes[100:]) / (100 - silent_count) < max_bits
+
+
+def test_the_keys_of_a_second_take_under_8_bytes_when_a_tenth_is_late():
+    generator, ledger, sizes = np.random.default_rng(3), ReceivedRangeIndex(), []
+    is_lost, waiting = np.zeros(100, bool), []
+    for time_s in range(300):
+        is_lost = generator.random(100) < np.where(is_lost, 0.4, 0.067)
+        waiting += [(slot, time_s, 30) for slot in range(100)]
+        readings = [reading for reading in waiting if not is_lost[reading[0]]]
+        waiting = [reading for reading in waiting if is_lost[reading[0]]]
+        ledger.append_packed(time_s, pack_readings(readings), [])
+        sizes.append(ledger.last_key_bytes)
+    assert np.mean(sizes[100:]) < 8
+
+
+def test_a_ledger_reads_flags_for_a_minute_and_runs_for_older_seconds():
+    generator = np.random.default_rng(4)
+    leader, follower = ReceivedRangeIndex(), ReceivedRangeIndex()
+    for time_s in range(100, 300, 7):
+        keys = np.argwhere(generator.random((20, time_s + 1)) < 0.2).tolist()
+        readings = leader.select_awaited(pack_readings([(*key, 30) for key in keys]))
+        entry = leader.append_packed(time_s, readings, [])
+        assert follower.apply_packed(entry).tolist() == readings.tolist()

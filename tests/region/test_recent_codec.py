@@ -12,6 +12,7 @@ from gammamesh.model.reading import MAX_COUNT
 from gammamesh.protocol.codec import count_requests, parity
 from gammamesh.protocol.codec.count_requests import CountReply, CountRequest
 from gammamesh.protocol.codec.packed import pack_floors, pack_readings, unpack_readings
+from gammamesh.protocol.codec.parity import Prediction
 from gammamesh.region.ingest.recent_codec import RecentBlock, decode_recent, encode_recent
 from gammamesh.region.log.received_ranges import ReceivedRangeIndex
 from gammamesh.region.warmup import compile_log_kernels
@@ -71,14 +72,28 @@ def test_requests_and_replies_survive_a_round_trip(index_tag, rows):
     assert (*reply[:2], reply.counts.tolist()) == (index_tag, 6, values.tolist())
 
 
-@given(st.lists(counts, min_size=1, max_size=parity.MAX_READING_COUNT), st.data())
-def test_parity_recovers_as_many_small_counts_as_it_has_bytes(values, data):
-    missing = data.draw(st.sets(st.integers(0, len(values) - 1), max_size=parity.MAX_PARITY_BYTES))
-    heard = [None if index in missing else count for index, count in enumerate(values)]
-    code = parity.compute_parity(np.array(values), len(missing))
-    expected = {index: values[index] for index in missing if values[index] < 249}
-    assert parity.recover_counts(heard, code) == expected
-    assert parity.recover_counts(heard, code[:-1]) == {}
+@given(st.lists(counts, min_size=1, max_size=400), st.data())
+def test_parity_recovers_counts_of_any_size_and_any_prediction(values, data):
+    missing = data.draw(st.dictionaries(st.integers(0, len(values) - 1), counts, max_size=12))
+    heard = [
+        Prediction(missing[index], 10) if index in missing else count
+        for index, count in enumerate(values)
+    ]
+    code = parity.compute_parity(values, parity.MAX_PARITY_BYTES)
+    assert parity.recover_counts(heard, code) == values
+
+
+@pytest.mark.parametrize(("rate_cps", "max_bits"), [(30, 7), (3000, 10.5)])
+def test_a_missing_count_takes_little_more_parity_than_its_noise(rate_cps, max_bits):
+    generator, missing_count = np.random.default_rng(0), 24
+    for _ in range(20):
+        rates = rate_cps * generator.uniform(0.8, 1.2, 100)
+        values = generator.poisson(rates).tolist()
+        predictions = [Prediction(round(rate), rate**0.5) for rate in rates[:missing_count]]
+        heard = predictions + values[missing_count:]
+        code = parity.compute_parity(values, int(max_bits * missing_count / 8))
+        assert parity.recover_counts(heard, code) == values
+        assert parity.recover_counts(heard, code[: missing_count // 4]) is None
 
 
 @given(st.binary(max_size=60))

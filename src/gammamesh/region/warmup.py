@@ -34,5 +34,6 @@ def compile_log_kernels() -> None:
     count_requests.decode_reply(count_requests.encode_reply(CountReply(0, 0, readings[1])))
     ledger = ReceivedRangeIndex()
     ledger.apply_packed(ReceivedRangeIndex().append_packed(0, ledger.select_awaited(readings), []))
+    ReceivedRangeIndex().apply_packed(b"\x78")  # An empty entry, as releases to 0.5.0 coded it.
     extend_span(map_slots(drop_duplicates(readings), np.arange(1), 0), 0, 0)
     record_newest_times(np.arange(1), readings)

@@ -1,56 +1,100 @@
-"""A Reed-Solomon erasure code for counts: any `k` missing ones follow from `k` bytes of parity.
+"""A random linear erasure code for counts. A missing count takes about 6 bits of parity.
 
-So one transmission serves receivers that lack different counts. Byte `j` is the sum, modulo 251, of
-each count's symbol times the `j`-th power of its one-based index.
+So one transmission serves receivers that lack different counts. The parity is the XOR of one
+pseudorandom column for each set bit of each count's Gray code. A receiver starts from the count
+that it expects, and solves only for the bits that are likeliest to differ. Few bits of a Gray code
+differ between near values, so the cost of a count follows its noise and not its size.
 """
 
-import numpy as np
+from collections.abc import Sequence
+from functools import lru_cache
+from hashlib import shake_128
+from typing import NamedTuple
 
-from gammamesh.model.reading import NO_READING
-from gammamesh.protocol.codec.packed import Integers
+from gammamesh.model.reading import MAX_COUNT, NO_READING
 
-MODULUS = 251
-MAX_READING_COUNT = MODULUS - 1
-MAX_PARITY_BYTES = 32
-LARGE_SYMBOL = MODULUS - 1
-"""It stands for every count that has no symbol of its own, and that parity cannot recover."""
-MAX_LARGE_SHARE = 0.1
-
-_POWERS = np.array(
-    [[pow(x, j, MODULUS) for x in range(1, MODULUS)] for j in range(MAX_PARITY_BYTES)], np.int64
-)
+MAX_PARITY_BYTES = 64
+"""The time to solve grows with the square of this."""
+SYMBOL_BITS = (MAX_COUNT - NO_READING).bit_length()
+TYPICAL_COUNT_BITS = 6
+MIN_COUNT_BITS = 4
+"""A receiver does not try to solve with less parity than this for each missing count."""
 
 
-def is_protectable(counts: Integers) -> bool:
-    """Return whether parity would usually recover all that a receiver lacks of `counts`."""
-    large_count = int(np.count_nonzero(counts - NO_READING >= LARGE_SYMBOL))
-    return len(counts) <= MAX_READING_COUNT and large_count <= MAX_LARGE_SHARE * len(counts)
+class Prediction(NamedTuple):
+    """`spread` is proportional to the usual error of `expected_count`, and positive."""
+
+    expected_count: int
+    spread: float
 
 
-def compute_parity(counts: Integers, byte_count: int) -> bytes:
-    """Requires at most `MAX_READING_COUNT` `counts`. `NO_READING` adds nothing to the sums."""
-    symbols = np.minimum(counts - NO_READING, LARGE_SYMBOL)
-    return bytes((_POWERS[:byte_count, : len(counts)] @ symbols % MODULUS).tolist())
+@lru_cache(maxsize=4096)
+def _compute_column(index: int, bit: int) -> int:
+    seed = (index * SYMBOL_BITS + bit).to_bytes(4)
+    return int.from_bytes(shake_128(seed).digest(MAX_PARITY_BYTES))
 
 
-def recover_counts(counts: list[int | None], parity: bytes) -> dict[int, int]:
-    """Return, by index, those of the `counts` that are None and that `parity` determines."""
-    points = [index + 1 for index, count in enumerate(counts) if count is None]
-    if len(points) > min(len(parity), MAX_PARITY_BYTES) or len(counts) > MAX_READING_COUNT:
-        return {}
-    known = np.array([NO_READING if count is None else count for count in counts], np.int64)
-    sums = [a - b for a, b in zip(parity, compute_parity(known, len(points)), strict=False)]
-    locator = [1]  # The polynomial whose roots are `points`, highest power first.
-    for x in points:
-        locator = [(a - x * b) % MODULUS for a, b in zip([*locator, 0], [0, *locator], strict=True)]
-    recovered = {}
-    for x in points:
-        # Divided by its own factor, the locator cancels every other missing symbol in the sums.
-        coefficient = numerator = denominator = 0
-        for term, total in zip(locator, reversed(sums), strict=False):
-            coefficient = (coefficient * x + term) % MODULUS
-            numerator, denominator = numerator + coefficient * total, denominator * x + coefficient
-        symbol = numerator * pow(denominator, -1, MODULUS) % MODULUS
-        if symbol != LARGE_SYMBOL:
-            recovered[x - 1] = symbol + NO_READING
-    return recovered
+def _encode_symbol(count: int) -> int:
+    return count - NO_READING ^ count - NO_READING >> 1
+
+
+def _decode_symbol(symbol: int) -> int:
+    value = 0
+    while symbol:
+        value, symbol = value ^ symbol, symbol >> 1
+    return value + NO_READING
+
+
+def compute_parity(counts: Sequence[int], byte_count: int) -> bytes:
+    total = 0
+    for index, symbol in enumerate(map(_encode_symbol, counts)):
+        while symbol:
+            bit = symbol.bit_length() - 1
+            total, symbol = total ^ _compute_column(index, bit), symbol ^ 1 << bit
+    return total.to_bytes(MAX_PARITY_BYTES)[:byte_count]
+
+
+def _measure_flip_distance(count: int, bit: int) -> int:
+    """Return the least change of `count` that flips `bit` of its symbol."""
+    value, period = count - NO_READING, 2 << bit
+    offset = (value - (1 << bit)) % period
+    return period - offset if offset >= value else min(period - offset, offset + 1)
+
+
+def recover_counts(counts: Sequence[int | Prediction], parity: bytes) -> list[int] | None:
+    """Return `counts` with the value that `parity` gives each `Prediction`, or None.
+
+    The result is wrong if the parity is too short for the errors, so check it against a digest.
+    """
+    missing = {index: item for index, item in enumerate(counts) if isinstance(item, Prediction)}
+    parity = parity[:MAX_PARITY_BYTES]
+    if (bit_count := 8 * len(parity)) < MIN_COUNT_BITS * len(missing):
+        return None
+    values = [item.expected_count if isinstance(item, Prediction) else item for item in counts]
+    unknowns = sorted(
+        (_measure_flip_distance(count, bit) / spread, index, bit)
+        for index, (count, spread) in missing.items()
+        for bit in range(SYMBOL_BITS)
+    )[:bit_count]
+    # The high half of a row is a sum of columns, and its low half says of which unknowns.
+    syndrome = int.from_bytes(parity) ^ int.from_bytes(compute_parity(values, len(parity)))
+    syndrome, rows = syndrome << bit_count, dict[int, int]()
+    for position, (_, index, bit) in enumerate(unknowns):
+        if not syndrome >> bit_count:
+            break
+        column = _compute_column(index, bit) >> 8 * MAX_PARITY_BYTES - bit_count
+        row = _reduce_row(column << bit_count | 1 << position, rows)
+        if row >> bit_count:
+            rows[row.bit_length()] = row
+            syndrome = _reduce_row(syndrome, rows)
+    for position, (_, index, bit) in enumerate(unknowns):
+        if syndrome >> position & 1:
+            values[index] = _decode_symbol(_encode_symbol(values[index]) ^ 1 << bit)
+    return None if syndrome >> bit_count or max(values, default=0) > MAX_COUNT else values
+
+
+def _reduce_row(row: int, rows: dict[int, int]) -> int:
+    """`rows` is indexed by bit length."""
+    while pivot := rows.get(row.bit_length()):
+        row ^= pivot
+    return row

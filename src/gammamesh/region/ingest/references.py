@@ -12,7 +12,7 @@ import numpy as np
 
 from gammamesh.consensus.leader import Leadership
 from gammamesh.consensus.limits import MAX_BUFFERED_ENTRY_COUNT
-from gammamesh.consensus.messages import expand_index_tag, get_index_tag
+from gammamesh.consensus.messages import compute_entry_digest, expand_index_tag, get_index_tag
 from gammamesh.consensus.node import RaftNode
 from gammamesh.model.errors import ProtocolError
 from gammamesh.protocol.codec import parity
@@ -27,6 +27,7 @@ from gammamesh.protocol.codec.count_requests import (
 from gammamesh.protocol.codec.packed import (
     NO_KEYS,
     NO_READINGS,
+    TIME_BITS,
     PackedReadings,
     sort_readings,
     unpack_floors,
@@ -43,21 +44,24 @@ MAX_DATAGRAM_BYTES = 200
 MIN_KEPT_ENTRY_COUNT = 64
 CATCH_UP_LAG_COUNT = 6
 """A request this far behind the commit says nothing about new entries, and is for a catch-up."""
-DIGEST_BYTES, MIN_SAVED_BYTES = 7, 8
-MAX_REQUESTED_SHARE, SHARE_DECAY = 0.7, 1 / 8
-"""Entries carry their counts while the followers together request more than this share of them.
+DIGEST_BYTES = 7
+SHARE_DECAY = 1 / 8
+"""Of the running mean of the share of counts that followers request.
 
-The share is a running mean. It decays meanwhile, so that a reference is tried again.
+It also decays while entries go whole, so that a reference is tried again.
 """
 REPLY_SHARE = 0.15
 """Of an entry's size, about what the replies to its reference take."""
-PARITY_RISE_BYTES, PARITY_FALL_BYTES, MIN_PARITY_BYTES = 2.0, 0.6, 10
+REPAIR_COST_FACTOR = 1.3
+"""A count takes this much more as parity or in a reply than in its entry."""
+PARITY_RISE_SHARE, PARITY_FALL_SHARE, MIN_PARITY_BYTES = 0.03, 0.009, 8
 """Parity grows with each request and shrinks with each entry, so 3 entries in 10 cause a request.
 
-Less than the minimum would not replace one relay's counts, and is not sent.
+The shares are of the size of an entry's counts. Less than the minimum would not replace one relay's
+counts, and is not sent.
 """
-NEEDED_PARITY_RISE_BYTES, NEEDED_PARITY_FALL_BYTES = 6.0, 0.3
-"""Without a spare follower, each request delays a commit by a round trip, so 1 in 20 causes one."""
+NEEDED_PARITY_RISE_SHARE, NEEDED_PARITY_FALL_SHARE, MAX_PARITY_SHARE = 0.06, 0.005, 0.5
+"""Without a spare follower, each request delays a commit by a round trip, so 1 in 12 causes one."""
 COMMIT_WAIT_S, REPLY_DELAY_S = 0.1, 0.9
 """If another follower commits the entry this soon, the reply waits for the next entry's frame."""
 
@@ -81,7 +85,7 @@ def estimate_cost_bytes(data: bytes, reference: bytes | None) -> float:
 
 
 class ReferenceSender:
-    """The leader's half. It uses references unless the followers lack most of the counts."""
+    """The leader's half. It sends a reference where that, with its repairs, is the shorter form."""
 
     def __init__(
         self, peer_addresses: dict[int, int], radio: Radio, raft: RaftNode, pacer: CatchUpPacer
@@ -97,7 +101,7 @@ class ReferenceSender:
         self._replies: dict[tuple[int, int], bytes] = {}
         """By rank and log index."""
         self.deadline = math.inf
-        self._requested_share = self._parity_bytes = 0.0
+        self._requested_share = self._parity_share = 0.0
         self._replied_at: dict[tuple[int, int], float] = {}
         """By rank and log index: when the last reply is expected to arrive."""
 
@@ -120,16 +124,16 @@ class ReferenceSender:
         if not self.are_heads_shared or self._raft.leadership is None:
             return None
         self._requested_share *= 1 - SHARE_DECAY
-        saved_bytes = len(data) - key_bytes - DIGEST_BYTES
-        if saved_bytes < MIN_SAVED_BYTES or self._requested_share > MAX_REQUESTED_SHARE:
-            return None
         has_spare = self._raft.leadership.has_spare_follower()
-        fall_bytes = PARITY_FALL_BYTES if has_spare else NEEDED_PARITY_FALL_BYTES
-        self._parity_bytes = max(self._parity_bytes - fall_bytes, 0)
-        byte_count = min(int(self._parity_bytes), saved_bytes // 2 if has_spare else saved_bytes)
-        if byte_count < MIN_PARITY_BYTES or not parity.is_protectable(readings[1]):
-            return b"\0" + data[:key_bytes]
-        counts = sort_readings(readings)[1]
+        fall_share = PARITY_FALL_SHARE if has_spare else NEEDED_PARITY_FALL_SHARE
+        self._parity_share = max(self._parity_share - fall_share, 0)
+        count_bytes = len(data) - key_bytes
+        byte_count = min(int(self._parity_share * count_bytes), parity.MAX_PARITY_BYTES)
+        byte_count *= byte_count >= MIN_PARITY_BYTES
+        reply_bytes = REPAIR_COST_FACTOR * self._requested_share * count_bytes
+        if 1 + DIGEST_BYTES + byte_count + reply_bytes >= count_bytes:
+            return None
+        counts = sort_readings(readings)[1].tolist() if byte_count else []
         return bytes([byte_count]) + parity.compute_parity(counts, byte_count) + data[:key_bytes]
 
     def receive_request(self, rank: int, payload: bytes, now: float) -> None:
@@ -141,8 +145,8 @@ class ReferenceSender:
             if not self._is_for_catch_up(log_index):
                 self._requested_share += SHARE_DECAY * flags.sum() / max(len(flags), 1)
                 has_spare = leadership.has_spare_follower()
-                rise_bytes = PARITY_RISE_BYTES if has_spare else NEEDED_PARITY_RISE_BYTES
-                self._parity_bytes = min(self._parity_bytes + rise_bytes, parity.MAX_PARITY_BYTES)
+                rise_share = PARITY_RISE_SHARE if has_spare else NEEDED_PARITY_RISE_SHARE
+                self._parity_share = min(self._parity_share + rise_share, MAX_PARITY_SHARE)
         elif now - self._radio.get_frame_transit_s() < replied_at:
             return  # The request left before the reply arrived.
         counts = sort_readings(self._readings.get(log_index, NO_READINGS))[1]
@@ -205,17 +209,35 @@ class _Reference:
     request_count: int = 0
     request_deadline: float = -math.inf
     has_failed: bool = False
+    tried_count: int = -1
+    """The parity did not suffice when this many counts were known."""
 
     @property
     def is_complete(self) -> bool:
         return len(self.counts) == len(self.entry.keys)
 
+    @property
+    def needs_request(self) -> bool:
+        """The parity is tried once the earlier entries are rebuilt, unless it is surely short."""
+        missing_bits = parity.TYPICAL_COUNT_BITS * (len(self.entry.keys) - len(self.counts))
+        is_short = self.tried_count == len(self.counts) or missing_bits > 8 * len(self.parity)
+        return is_short and not (self.is_complete or self.has_failed)
+
     def collect_counts(self, pending: PendingReadings) -> None:
         self.counts |= pending.get_counts(self.list_missing_keys())
-        if self.parity and not self.is_complete:
-            keys = self.entry.keys.tolist()
-            recovered = parity.recover_counts(list(map(self.counts.get, keys)), self.parity)
-            self.counts |= {keys[index]: count for index, count in recovered.items()}
+
+    def recover_counts(self, ledger: ReceivedRangeIndex) -> list[int] | None:
+        """Return all counts, unless there is no new way to. Those from the parity may be wrong."""
+        keys, counts = self.entry.keys.tolist(), self.counts
+        if self.is_complete:
+            return [counts[key] for key in keys]
+        if self.tried_count == len(counts):
+            return None
+        self.tried_count = len(counts)
+        partial = [
+            counts[key] if key in counts else ledger.predict_count(key >> TIME_BITS) for key in keys
+        ]
+        return parity.recover_counts(partial, self.parity)
 
     def list_missing_keys(self) -> list[int]:
         keys = self.entry.keys.tolist()
@@ -250,17 +272,22 @@ class EntryRebuilder:
             self._references, self._term = {}, self.raft.term
             self._read_keys(data, is_reference=True)
         reference = self._references[log_index]
-        if not (reference.is_complete or reference.has_failed):
-            reference.collect_counts(self._pending)
-            if not reference.is_complete:
-                return None
-        del self._references[log_index]
         if reference.has_failed:
+            del self._references[log_index]
             return b""
+        if not reference.is_complete:
+            reference.collect_counts(self._pending)
+        if (counts := reference.recover_counts(ledger)) is None:
+            return None
         time_s, keys, floors = reference.entry
-        readings = np.array([keys, [reference.counts[key] for key in keys.tolist()]], np.int64)
         ledger = ledger.copy()
-        data = ledger.append_packed(time_s, readings, unpack_floors(floors))
+        data = ledger.append_packed(
+            time_s, np.array([keys, counts], np.int64), unpack_floors(floors)
+        )
+        payload = self.raft.receiver.get_payload(log_index)
+        if not reference.is_complete and payload and payload.digest != compute_entry_digest(data):
+            return None
+        del self._references[log_index]
         self._tail.record_rebuilt_entry(data, ledger)
         return data
 
@@ -288,11 +315,7 @@ class EntryRebuilder:
             for log_index, reference in self._references.items()
             if receiver.get_payload(log_index) is not None
         }
-        incomplete = [
-            item
-            for item in self._references.items()
-            if not (item[1].is_complete or item[1].has_failed)
-        ]
+        incomplete = [item for item in self._references.items() if item[1].needs_request]
         return min(
             (
                 self._request_counts(leader, *item, now)

@@ -16,10 +16,15 @@ from gammamesh.protocol.codec.bit_stream import (
     code_keys,
     code_selection,
     code_unsigned,
+    compile_leaf,
+    get_bit_length,
 )
+from gammamesh.protocol.codec.flag_coder import close_flag_coder, code_flag, open_flag_coder
 from gammamesh.protocol.codec.packed import TIME_BITS, TIME_MASK, Integers, PackedReadings
 
-WINDOW_S = 16
+WINDOW_S, MODELED_WINDOW_S = 16, 60
+MODELED_PREFIX = 0b11
+CONTEXT_COUNT = 6 * 3 * 2 * 2
 
 
 @compile_codec
@@ -90,6 +95,26 @@ def _merge_keys(first: Integers, second: Integers) -> Integers:
 
 
 @compile_codec
+def _code_time(stream: Stream, previous_s: int, time_s: int) -> int:
+    time_s = previous_s + code_unsigned(stream, time_s - previous_s, ONE)
+    if time_s >= TIME_MASK:
+        stream[IS_INVALID], time_s = 1, 0
+    return time_s
+
+
+@compile_codec
+def _code_runs_and_floors(
+    stream: Stream, time_s: int, selected: Integers, other_keys: Integers, floors: Integers
+) -> tuple[int, Integers, Integers, int]:
+    keys = _merge_keys(selected, code_keys(stream, other_keys, time_s))
+    for index in range(1, len(keys)):
+        stream[IS_INVALID] |= keys[index] == keys[index - 1]
+    floors = code_keys(stream, floors, time_s)
+    highest_key = max(keys[-1] if len(keys) else -1, floors[-1] if len(floors) else -1)
+    return time_s, keys, floors, (highest_key >> TIME_BITS) + 1
+
+
+@compile_codec
 def code_entry_keys(
     stream: Stream,
     heads: Integers,
@@ -99,11 +124,12 @@ def code_entry_keys(
     keys: Integers,
     floors: Integers,
 ) -> tuple[int, Integers, Integers, int]:
-    """Code an entry up to its counts. Return its time, keys, floors and the slot count it needs."""
+    """Code an entry up to its counts. Return its time, keys, floors and the slot count it needs.
+
+    This format needs no model. It is that of recent blocks, and of the logs of releases to 0.5.0.
+    """
     code_bits(stream, int(ONE - 1), ONE)
-    time_s = previous_s + code_unsigned(stream, time_s - previous_s, ONE)
-    if time_s >= TIME_MASK:
-        stream[IS_INVALID], time_s = 1, 0
+    time_s = _code_time(stream, previous_s, time_s)
     oldest_s = max(time_s - WINDOW_S, 0)
     selected, masks = np.zeros(0, np.int64), _mark_awaited(heads, holes, oldest_s, time_s)
     any_mask = 0
@@ -114,12 +140,70 @@ def code_entry_keys(
             chosen, keys = _code_candidates(stream, keys, _list_candidates(masks, time_s, age_s))
             if len(chosen):
                 selected = _merge_keys(selected, chosen)
-    keys = _merge_keys(selected, code_keys(stream, keys, time_s))
-    for index in range(1, len(keys)):
-        stream[IS_INVALID] |= keys[index] == keys[index - 1]
-    floors = code_keys(stream, floors, time_s)
-    highest_key = max(keys[-1] if len(keys) else -1, floors[-1] if len(floors) else -1)
-    return time_s, keys, floors, (highest_key >> TIME_BITS) + 1
+    return _code_runs_and_floors(stream, time_s, selected, keys, floors)
+
+
+@compile_leaf
+def _find_context(
+    age_s: int, step_s: int, awaited_mask: int, chosen_mask: int, previous_flag: int
+) -> int:
+    """Return the index of a candidate's probability. `step_s` has passed since the last entry.
+
+    Losses come in bursts and hit all slots of a relay. So the context has the slot's two adjacent
+    seconds, and `previous_flag`, that of the last slot which awaited the same second.
+    """
+    missed_s = age_s - step_s
+    age_class = (age_s > 0) * (1 + (missed_s >= 0) + (missed_s > 0) + (missed_s > 3))
+    age_class += missed_s > WINDOW_S
+    later_state = (awaited_mask << 1 >> age_s & 1) + (chosen_mask << 1 >> age_s & 1)
+    return ((3 * age_class + later_state) * 2 + (awaited_mask >> age_s + 1 & 1)) * 2 + previous_flag
+
+
+@compile_codec
+def code_modeled_keys(
+    stream: Stream,
+    model: Integers,
+    heads: Integers,
+    holes: Integers,
+    previous_s: int,
+    time_s: int,
+    keys: Integers,
+    floors: Integers,
+) -> tuple[int, Integers, Integers, int]:
+    """As `code_entry_keys`, with a flag for each awaited second of the last `MODELED_WINDOW_S`.
+
+    `model` has the flags' `CONTEXT_COUNT` probabilities, and is updated.
+    """
+    code_bits(stream, int(ONE * MODELED_PREFIX), ONE * 2)
+    time_s = _code_time(stream, previous_s, time_s)
+    masks = _mark_awaited(heads, holes, max(time_s - MODELED_WINDOW_S, 0), time_s)
+    chosen, others = np.zeros(len(masks), np.int64), np.zeros(len(keys), np.int64)
+    other_count = selected_count = 0
+    for key in keys:
+        slot, age_s = key >> TIME_BITS, time_s - (key & TIME_MASK)
+        if slot < len(masks) and 0 <= age_s <= MODELED_WINDOW_S and masks[slot] >> age_s & 1:
+            chosen[slot] |= 1 << age_s
+        else:
+            others[other_count] = key
+            other_count += 1
+    coder, last_flags = open_flag_coder(stream), np.zeros(MODELED_WINDOW_S + 1, np.int64)
+    for slot in range(len(masks)):
+        for age_s in range(get_bit_length(masks[slot])):
+            if masks[slot] >> age_s & 1:
+                context = _find_context(
+                    age_s, time_s - previous_s, masks[slot], chosen[slot], last_flags[age_s]
+                )
+                flag = code_flag(stream, coder, chosen[slot] >> age_s & 1, model, context)
+                chosen[slot] |= flag << age_s
+                last_flags[age_s], selected_count = flag, selected_count + flag
+    close_flag_coder(stream, coder)
+    selected, size = np.zeros(selected_count, np.int64), 0
+    for slot in range(len(masks)):
+        for age_s in range(get_bit_length(chosen[slot]) - 1, -1, -1):
+            if chosen[slot] >> age_s & 1:
+                selected[size] = slot << TIME_BITS | time_s - age_s
+                size += 1
+    return _code_runs_and_floors(stream, time_s, selected, others[:other_count], floors)
 
 
 @compile_codec

@@ -1,12 +1,13 @@
 """Which readings a region's log holds, and the codec of its reading entries.
 
 An entry is coded against the ledger that precedes it. For each slot heard from in the last
-`WINDOW_S`, the ledger knows which of those seconds it awaits, so the entry only selects among them,
-second by second, because most seconds have nearly all of their readings or none. Any other
-reading is in an explicit run. All arithmetic is on integers, so replicas cannot diverge.
+minute, the ledger knows which of those seconds it awaits, so the entry only has a flag for each.
+The flags are coded with probabilities that the ledger learns. Any other reading is in an explicit
+run. All arithmetic is on integers, so replicas cannot diverge.
 
-Entry layout: a zero bit, the time step, the selections, the runs, the floors, and the
-counts in slot and time order.
+Entry layout: two one bits, the time step, the flags, the runs, the floors, and the counts in slot
+and time order. An entry that a release to 0.5.0 stored starts with a zero bit, and has selections
+in place of the flags.
 """
 
 import zlib
@@ -17,17 +18,28 @@ import msgspec
 import numpy as np
 
 from gammamesh.model.errors import ProtocolError
-from gammamesh.model.reading import Floor, Reading
+from gammamesh.model.reading import NO_READING, Floor, Reading
 from gammamesh.protocol.codec.bit_stream import (
+    HEADER_SIZE,
     IS_INVALID,
+    IS_WRITER,
     POSITION,
+    WORD_BITS,
     Stream,
     get_written_bytes,
     is_fully_read,
     open_reader,
     open_writer,
 )
-from gammamesh.protocol.codec.count_codec import MODEL_SIZE, UNSEEN, code_counts
+from gammamesh.protocol.codec.count_codec import (
+    FRACTION_BITS,
+    INITIAL_MEAN_CPS,
+    INITIAL_RESIDUAL,
+    MODEL_SIZE,
+    UNSEEN,
+    code_counts,
+)
+from gammamesh.protocol.codec.flag_coder import INITIAL_PROBABILITY
 from gammamesh.protocol.codec.packed import (
     NO_KEYS,
     NO_READINGS,
@@ -40,6 +52,7 @@ from gammamesh.protocol.codec.packed import (
     unpack_floors,
     unpack_readings,
 )
+from gammamesh.protocol.codec.parity import Prediction
 from gammamesh.region.clock.timeline import Timeline
 from gammamesh.region.log import received_range_kernels
 from gammamesh.region.log.entries import (
@@ -51,6 +64,7 @@ from gammamesh.region.log.entries import (
     is_reading_entry,
 )
 from gammamesh.region.log.forks import Fork
+from gammamesh.region.log.received_range_kernels import CONTEXT_COUNT
 
 Hole = tuple[int, int]
 
@@ -77,6 +91,7 @@ class _State(msgspec.Struct, array_like=True):
     forks: tuple[Fork, ...] = ()
     term_ends: tuple[Fork, ...] = ()
     scoring_lag: ScoringLag | None = None
+    key_model: list[int] = []
 
 
 class _CompactState(_State, array_like=True):
@@ -105,6 +120,7 @@ class ReceivedRangeIndex:
         self._heads: Integers = np.empty(0, np.int64)
         self._holes: Integers = np.empty((0, 2), np.int64)
         self._count_models: Integers = np.empty((0, MODEL_SIZE), np.int64)
+        self._key_model: Integers = np.full(CONTEXT_COUNT, INITIAL_PROBABILITY, np.int64)
         self._holes_by_slot: dict[int, list[Hole]] | None = None
         self._last_floors = NO_KEYS
 
@@ -121,12 +137,14 @@ class ReceivedRangeIndex:
             bounds = fields.holes or np.cumsum(fields.hole_steps, dtype=np.int64)
             ledger._holes = np.array(bounds, np.int64).reshape(-1, 2)
             ledger._count_models = np.array(fields.count_models, np.int64).T.copy()
+            ledger._key_model[: len(fields.key_model)] = fields.key_model
         return ledger
 
     def copy(self) -> "ReceivedRangeIndex":
         ledger = object.__new__(ReceivedRangeIndex)
         vars(ledger).update(vars(self))
         ledger._heads, ledger._count_models = self._heads.copy(), self._count_models.copy()
+        ledger._key_model = self._key_model.copy()
         return ledger
 
     def export_state(self) -> bytes:
@@ -150,6 +168,7 @@ class ReceivedRangeIndex:
             self.forks,
             self.term_ends,
             self.scoring_lag,
+            self._key_model.tolist(),
         )
 
     def get_head(self, slot: int) -> int:
@@ -181,6 +200,15 @@ class ReceivedRangeIndex:
         """Return the `readings` through `newest_s` that are neither held nor declared lost."""
         return received_range_kernels.select_awaited(readings, self._heads, self._holes, newest_s)
 
+    def predict_count(self, slot: int) -> Prediction:
+        """Return the count that the next reading of `slot` is likeliest to have."""
+        models = self._count_models
+        mean, residual, missing = models[slot].tolist() if slot < len(models) else [UNSEEN] * 3
+        if mean == UNSEEN:
+            return Prediction(INITIAL_MEAN_CPS, INITIAL_RESIDUAL)
+        count = NO_READING if missing == 1 else round(mean / (1 << FRACTION_BITS))
+        return Prediction(count, 1 + residual / (1 << FRACTION_BITS))
+
     def list_last_floors(self) -> list[Floor]:
         """Return the floors of the last reading entry."""
         return unpack_floors(self._last_floors)
@@ -191,7 +219,7 @@ class ReceivedRangeIndex:
 
     def append_packed(self, time_s: int, readings: PackedReadings, floors: list[Floor]) -> bytes:
         """Apply and return a new entry. `readings` are distinct, awaited and in any order."""
-        stream = open_writer(readings.shape[1] + len(floors) + len(self._heads))
+        stream = open_writer(readings.shape[1] + len(floors) + len(self._heads) + CONTEXT_COUNT)
         keys, counts = sort_readings(readings)
         self._code_entry(stream, time_s, keys, counts, pack_floors(floors))
         return get_written_bytes(stream)
@@ -236,8 +264,11 @@ class ReceivedRangeIndex:
         self, stream: Stream, time_s: int, keys: Integers, floors: Integers
     ) -> tuple[Integers, Integers]:
         previous_s = self.time_s
-        self.time_s, keys, floors, slot_count = received_range_kernels.code_entry_keys(
-            stream, self._heads, self._holes, self.time_s, time_s, keys, floors
+        arguments = self._heads, self._holes, previous_s, time_s, keys, floors
+        self.time_s, keys, floors, slot_count = (
+            received_range_kernels.code_modeled_keys(stream, self._key_model, *arguments)
+            if stream.item(IS_WRITER) or stream.item(HEADER_SIZE) >> WORD_BITS - 1
+            else received_range_kernels.code_entry_keys(stream, *arguments)
         )
         if stream.item(IS_INVALID):
             raise ProtocolError(f"the entry of second {self.time_s} has an invalid slot or time")
