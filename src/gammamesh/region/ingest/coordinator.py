@@ -18,6 +18,7 @@ from gammamesh.region.ingest.forward_stream import ForwardDecoder
 from gammamesh.region.ingest.forwarder import Forwarder
 from gammamesh.region.ingest.pending import PendingReadings
 from gammamesh.region.ingest.recent_codec import decode_recent
+from gammamesh.region.ingest.unlogged_codec import UnloggedDecoder
 from gammamesh.region.log.state import AppliedState
 from gammamesh.region.log.tail import LogTail
 
@@ -60,6 +61,7 @@ class Ingest:
         self._forwarded_s = -1
         """The time of the last entry whose missing readings have been forwarded."""
         self._decoders: dict[int, ForwardDecoder] = defaultdict(ForwardDecoder)
+        self._unlogged_decoder = UnloggedDecoder()
         self._forwards: dict[int, tuple[int, float]] = {}
         """Each follower's newest completed second, and when it arrived."""
         self._forward_received_at = -math.inf
@@ -95,17 +97,24 @@ class Ingest:
             self._pending.add_readings(readings, ledger, newest_s)
             self._pending.add_floors(unpack_floors(floors), ledger, newest_s)
 
-    def forward_unlogged(self, is_backup: Callable[[float], bool], now: float) -> None:
+    def receive_fresh_unlogged(self, payload: bytes, log_time: float | None) -> None:
+        readings = self._unlogged_decoder.decode_readings(payload)
+        if log_time is not None:
+            self._pending.add_readings(readings, self._state.ledger, int(log_time) + MAX_FUTURE_S)
+
+    def forward_unlogged(
+        self, is_backup: Callable[[float], bool], log_time: float | None, now: float
+    ) -> None:
         """Forward what the last entry lacks, unless that has been done."""
         raft, leader_rank = self._raft, self._raft.leader_rank
-        if leader_rank is None or raft.is_leader or self._is_streaming():
+        if leader_rank is None or log_time is None or raft.is_leader or self._is_streaming():
             return
         if raft.is_caught_up and not raft.receiver.is_waiting:
             tail = self._log_tail.get_received_ranges(raft.log, raft.last_position.log_index)
             if tail is not None and tail.time_s != self._forwarded_s:
                 self._forwarded_s = tail.time_s
                 self._forwarder.forward_unlogged(
-                    self._peer_addresses[leader_rank], tail, is_backup(now), now
+                    self._peer_addresses[leader_rank], tail, is_backup(now), log_time, now
                 )
 
     def handle_session(self, rank: int) -> None:
@@ -148,6 +157,7 @@ class Ingest:
                 awaits_forwards or any(map(self._gateway.has_unshared_heads, self._peer_addresses))
             )
             self._appender.append(self._appender.tail, time_s, now)
+            self._unlogged_decoder.record_ledger(self._appender.tail)
         elif raft.leader_rank is not None and self._is_streaming():
             self._forwarder.forward(self._peer_addresses[raft.leader_rank], time_s, now)
         return ended_at + 1 + deadline_s
@@ -168,6 +178,7 @@ class Ingest:
             and (tail := self._appender.take_over(now))
         ):
             self._is_requeue_urgent, self._handled_s = True, tail.time_s
+            self._unlogged_decoder.record_ledger(tail)
 
     def _requeue(self, time_s: int, now: float) -> None:
         """Queue held readings again: all after a disruption, else now and then the overdue ones."""

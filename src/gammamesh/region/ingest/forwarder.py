@@ -5,12 +5,13 @@ It streams all of them if the leader cannot hear them. Otherwise it sends only w
 
 import math
 from dataclasses import dataclass
+from typing import NamedTuple
 
 import numpy as np
 
 from gammamesh.protocol.codec.packed import (
-    NO_KEYS,
     NO_READINGS,
+    Integers,
     PackedReadings,
     drop_duplicates,
     join_readings,
@@ -22,6 +23,7 @@ from gammamesh.region.ingest.budget import ReadingBudget
 from gammamesh.region.ingest.forward_stream import Forward, ForwardEncoder
 from gammamesh.region.ingest.pending import MAX_HELD_COUNT
 from gammamesh.region.ingest.recent_codec import RecentBlock, encode_recent
+from gammamesh.region.ingest.unlogged_codec import encode_unlogged
 from gammamesh.region.log.received_ranges import ReceivedRangeIndex
 
 FRESH_LINK_FRACTION = 0.7
@@ -32,9 +34,13 @@ BACKFILL_TIMEOUT_S = 4.0
 """A leader that for this long has logged neither a block nor an earlier one lacks that block."""
 MIN_PROGRESS_COUNT = 20
 UNLOGGED_BACKFILL_COUNT, MAX_UNLOGGED_COUNT = 80, 160
-BACKUP_DELAY_S = 2
+BACKUP_DELAY_S = 3
 ACK_DELAY_S = 0.1
 """Unlogged readings wait this long for the frame that acknowledges the entry."""
+MAX_JOINING_BYTES = 40
+"""A longer message of them would delay that acknowledgement, and follows it."""
+ENTRY_DELAY_S = 1.4
+"""From the start of a second until a message has to leave to be in time for that second's entry."""
 
 
 @dataclass(slots=True)
@@ -45,6 +51,13 @@ class _BackfillBlock:
     stalled_at: float
 
 
+class _InFlightKeys(NamedTuple):
+    """Forwarded readings, which are not repeated before the entry of `due_s` has lacked them."""
+
+    keys: Integers
+    due_s: int
+
+
 class Forwarder:
     def __init__(self, radio: Radio, budget: ReadingBudget) -> None:
         self._radio = radio
@@ -52,8 +65,7 @@ class Forwarder:
         self._encoder = ForwardEncoder()
         self._stream_ends_at = -math.inf
         self._reading_total = 0
-        self._sent_keys = NO_KEYS
-        """Those forwarded after the last entry, which may have been too late for this one."""
+        self._in_flight: list[_InFlightKeys] = []
         self._unlogged = NO_READINGS
         """The fresh readings that have been forwarded, and that the log still awaits."""
         self._waiting_backfill: list[_BackfillBlock] = []
@@ -62,6 +74,7 @@ class Forwarder:
         """Call when the leader or the session with it changes."""
         self._stream_ends_at = -math.inf
         self._waiting_backfill.clear()
+        self._in_flight.clear()
         self._unlogged = NO_READINGS
 
     def forward(self, leader: int, time_s: int, now: float) -> None:
@@ -82,7 +95,7 @@ class Forwarder:
                 self._send_backfill(leader, time_s, backfill, now)
 
     def forward_unlogged(
-        self, leader: int, tail: ReceivedRangeIndex, is_backup: bool, now: float
+        self, leader: int, tail: ReceivedRangeIndex, is_backup: bool, log_time: float, now: float
     ) -> None:
         """Send the fresh readings that `tail`, the ledger at the end of the log, lacks.
 
@@ -92,21 +105,20 @@ class Forwarder:
         radio, budget, pending = self._radio, self._budget, self._budget.pending
         is_entry_full = self._is_entry_full(tail)
         fresh = pending.list_unlogged(tail, tail.time_s - BACKUP_DELAY_S * is_backup)
-        if fresh.size and self._sent_keys.size:
-            fresh = fresh[:, ~np.isin(fresh[0], self._sent_keys)]
-        self._sent_keys = NO_KEYS
+        self._in_flight = [item for item in self._in_flight if item.due_s > tail.time_s]
+        for item in self._in_flight:
+            fresh = fresh[:, ~np.isin(fresh[0], item.keys)]
         # Many readings that a full entry lacks are waiting at the leader too.
         has_backlog = is_entry_full and fresh.shape[1] >= budget.detector_count
         if has_backlog or radio.get_backlog_bytes(leader, Priority.FRESH):
             return
-        if (floors := pack_floors(pending.take_floors(tail.time_s))).size or fresh.size:
-            block = RecentBlock(tail.time_s, fresh[:, :MAX_UNLOGGED_COUNT], floors)
-            self._sent_keys = block.readings[0]
-            self._unlogged = drop_duplicates(join_readings([self._unlogged, block.readings]))
-            payload, is_reliable = messages.UNLOGGED + encode_recent(block), floors.size > 0
-            radio.send(
-                leader, payload, Priority.FRESH, now, reliable=is_reliable, delay_s=ACK_DELAY_S
+        if fresh.size:
+            self._send_fresh(leader, tail, fresh[:, :MAX_UNLOGGED_COUNT], log_time, now)
+        if (floors := pack_floors(pending.take_floors(tail.time_s))).size:
+            payload = messages.UNLOGGED + encode_recent(
+                RecentBlock(tail.time_s, NO_READINGS, floors)
             )
+            radio.send(leader, payload, Priority.FRESH, now, reliable=True, delay_s=ACK_DELAY_S)
         if pending.has_backfill:
             readings = pending.take_backfill(tail.time_s, MAX_HELD_COUNT)
             self._waiting_backfill.append(_BackfillBlock(readings, now))
@@ -114,6 +126,23 @@ class Forwarder:
         if not radio.get_backlog_bytes(leader, Priority.BACKFILL):
             timeout_s = BACKFILL_TIMEOUT_S + 2 * BACKUP_DELAY_S * is_backup
             self._forward_stalled_backfill(leader, tail, now - timeout_s, now)
+
+    def _send_fresh(
+        self,
+        leader: int,
+        tail: ReceivedRangeIndex,
+        readings: PackedReadings,
+        log_time: float,
+        now: float,
+    ) -> None:
+        radio, payload = self._radio, messages.FRESH_UNLOGGED + encode_unlogged(tail, readings)
+        priority = Priority.CONTROL if len(payload) <= MAX_JOINING_BYTES else Priority.FRESH
+        radio.send(leader, payload, priority, now, delay_s=ACK_DELAY_S)
+        wait_s = max(radio.get_busy_until(leader) - now, 0)
+        wait_s += radio.get_transmitter_backlog_bytes(leader, priority) / radio.bytes_per_s
+        due_s = math.ceil(log_time + wait_s - ENTRY_DELAY_S)
+        self._in_flight.append(_InFlightKeys(readings[0], due_s))
+        self._unlogged = drop_duplicates(join_readings([self._unlogged, readings]))
 
     def _is_entry_full(self, tail: ReceivedRangeIndex) -> bool:
         """Return whether the log has grown by two seconds, and not only by what was forwarded."""

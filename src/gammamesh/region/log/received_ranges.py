@@ -68,6 +68,7 @@ from gammamesh.region.log.received_range_kernels import CONTEXT_COUNT
 
 Hole = tuple[int, int]
 
+CHECKSUM_BYTES = 4
 KEY_PADDING = bytes(256)
 """A reader expects one bit for each key of a run, which an entry without its counts lacks."""
 
@@ -155,6 +156,13 @@ class ReceivedRangeIndex:
         state = _CompactState(**msgspec.structs.asdict(self._build_state()))
         state.holes, state.hole_steps = [], np.diff(self._holes.ravel(), prepend=0).tolist()
         return zlib.compress(msgspec.msgpack.encode(state))
+
+    def compute_checksum(self) -> bytes:
+        """Cover all that the coding of the next entry depends on."""
+        checksum = self.time_s % 2**32
+        for array in self._heads, self._holes, self._count_models, self._key_model:
+            checksum = zlib.crc32(array.astype("<i8").tobytes(), checksum)
+        return checksum.to_bytes(CHECKSUM_BYTES)
 
     def _build_state(self) -> _State:
         return _State(
