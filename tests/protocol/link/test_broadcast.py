@@ -211,14 +211,7 @@ def test_bulk_data_fills_the_gaps_and_links_take_turns():
     assert abs(first_s - second_s) < 2
 
 
-SLOW_BACKFILL = pytest.mark.xfail(
-    raises=AssertionError, reason="backfill gets only 8 B/s of a full transmitter"
-)
-
-
-@pytest.mark.parametrize(
-    ("backfill_bytes", "min_urgent_count"), [(290, 50), pytest.param(1500, 44, marks=SLOW_BACKFILL)]
-)
+@pytest.mark.parametrize(("backfill_bytes", "min_urgent_count"), [(290, 50), (1500, 44)])
 def test_backfill_keeps_a_share_of_a_transmitter_that_urgent_data_fills(
     backfill_bytes, min_urgent_count
 ):

@@ -33,8 +33,11 @@ from gammamesh.protocol.link.queue import (
 
 INFINITY = math.inf
 MIN_BULK_FRAME_BYTES = 70
-SHARE_FRAME_BYTES, SHARE_INTERVAL_S = 120, 15.0
-"""While backfill waits, it gets at least one such frame in each interval."""
+SHARE_FRAME_BYTES, SHARE_INTERVAL_S, REGION_SHARE_INTERVAL_S = 120, 15.0, 3.5
+"""While backfill waits, it gets at least one such frame in each interval.
+
+The second interval is for backfill to the own replicas, without which the log stays incomplete.
+"""
 RESERVATION_HOLD_S = 0.1
 """Bulk data waits this long for a reserved frame that is late."""
 MAX_RESERVATION_COUNT = 8
@@ -318,8 +321,14 @@ class Transmitter:
         is_limited = now < self._hello_retry_at and self._is_rate_limited(link)
         return link.get_deadline() <= now and not is_limited
 
+    def _get_share_interval_s(self) -> float:
+        items = self.queue.items[Priority.BACKFILL]
+        is_for_log = any(item.links[0].is_own_replica for item in items)
+        return REGION_SHARE_INTERVAL_S if is_for_log else SHARE_INTERVAL_S
+
     def _take_backfill_share(self, now: float) -> Transmission | None:
-        self._share_due_at = min(self._share_due_at, now + SHARE_INTERVAL_S)
+        interval_s = self._get_share_interval_s()
+        self._share_due_at = min(self._share_due_at, now + interval_s)
         if now < self._share_due_at:
             return None
         packer = self._start_frame(SHARE_FRAME_BYTES)
@@ -327,7 +336,7 @@ class Transmitter:
         if not packer.sections:
             self._share_due_at = INFINITY
             return None
-        self._share_due_at = max(self._share_due_at + SHARE_INTERVAL_S, now + SHARE_INTERVAL_S / 2)
+        self._share_due_at = max(self._share_due_at + interval_s, now + interval_s / 2)
         return self._finish_frame(packer, now)
 
     def _take_data(self, is_urgent: bool, has_bulk: bool, now: float) -> Transmission | None:
@@ -363,7 +372,7 @@ class Transmitter:
             return None
         self._was_urgent = not gap_bytes
         if gap_bytes:
-            self._share_due_at += SHARE_INTERVAL_S * packer.size / SHARE_FRAME_BYTES
+            self._share_due_at += self._get_share_interval_s() * packer.size / SHARE_FRAME_BYTES
         return self._finish_frame(packer, now)
 
     def _add_messages(self, packer: FramePacker, priorities: range, now: float) -> None:
