@@ -35,6 +35,7 @@ from gammamesh.protocol.codec.packed import (
 from gammamesh.protocol.link.port import FRAME_OVERHEAD_BYTES, Priority, Radio
 from gammamesh.region import messages
 from gammamesh.region.ingest.pending import PendingReadings
+from gammamesh.region.ingest.shortfall import REPAIR_COST_FACTOR, ShortfallEstimator
 from gammamesh.region.log.entries import is_reading_entry
 from gammamesh.region.log.raft_radio import IDLE_S, CatchUpPacer
 from gammamesh.region.log.received_ranges import EntryKeys, ReceivedRangeIndex
@@ -52,16 +53,8 @@ It also decays while entries go whole, so that a reference is tried again.
 """
 REPLY_SHARE = 0.15
 """Of an entry's size, about what the replies to its reference take."""
-REPAIR_COST_FACTOR = 1.3
-"""A count takes this much more as parity or in a reply than in its entry."""
-PARITY_RISE_SHARE, PARITY_FALL_SHARE, MIN_PARITY_BYTES = 0.03, 0.009, 8
-"""Parity grows with each request and shrinks with each entry, so 3 entries in 10 cause a request.
-
-The shares are of the size of an entry's counts. Less than the minimum would not replace one relay's
-counts, and is not sent.
-"""
-NEEDED_PARITY_RISE_SHARE, NEEDED_PARITY_FALL_SHARE, MAX_PARITY_SHARE = 0.06, 0.005, 0.5
-"""Without a spare follower, each request delays a commit by a round trip, so 1 in 12 causes one."""
+MIN_PARITY_BYTES = 8
+"""Less would not replace one relay's counts, and is not sent."""
 COMMIT_WAIT_S, REPLY_DELAY_S = 0.1, 0.9
 """If another follower commits the entry this soon, the reply waits for the next entry's frame."""
 
@@ -88,7 +81,12 @@ class ReferenceSender:
     """The leader's half. It sends a reference where that, with its repairs, is the shorter form."""
 
     def __init__(
-        self, peer_addresses: dict[int, int], radio: Radio, raft: RaftNode, pacer: CatchUpPacer
+        self,
+        peer_addresses: dict[int, int],
+        radio: Radio,
+        raft: RaftNode,
+        pacer: CatchUpPacer,
+        shortfall: ShortfallEstimator,
     ) -> None:
         self.are_heads_shared = False
         """Whether the followers hear the detectors that this replica hears."""
@@ -101,7 +99,9 @@ class ReferenceSender:
         self._replies: dict[tuple[int, int], bytes] = {}
         """By rank and log index."""
         self.deadline = math.inf
-        self._requested_share = self._parity_share = 0.0
+        self._requested_share = 0.0
+        self._shortfall = shortfall
+        self._parity_bytes = 0
         self._replied_at: dict[tuple[int, int], float] = {}
         """By rank and log index: when the last reply is expected to arrive."""
 
@@ -124,12 +124,12 @@ class ReferenceSender:
         if not self.are_heads_shared or self._raft.leadership is None:
             return None
         self._requested_share *= 1 - SHARE_DECAY
+        self._shortfall.record_entry()
         has_spare = self._raft.leadership.has_spare_follower()
-        fall_share = PARITY_FALL_SHARE if has_spare else NEEDED_PARITY_FALL_SHARE
-        self._parity_share = max(self._parity_share - fall_share, 0)
+        share = self._shortfall.get_share(has_spare_follower=has_spare)
         count_bytes = len(data) - key_bytes
-        byte_count = min(int(self._parity_share * count_bytes), parity.MAX_PARITY_BYTES)
-        byte_count *= byte_count >= MIN_PARITY_BYTES
+        byte_count = min(int(share * count_bytes), parity.MAX_PARITY_BYTES)
+        byte_count = self._parity_bytes = byte_count * (byte_count >= MIN_PARITY_BYTES)
         reply_bytes = REPAIR_COST_FACTOR * self._requested_share * count_bytes
         if 1 + DIGEST_BYTES + byte_count + reply_bytes >= count_bytes:
             return None
@@ -138,15 +138,14 @@ class ReferenceSender:
 
     def receive_request(self, rank: int, payload: bytes, now: float) -> None:
         index_tag, flags = decode_request(payload)
-        if (leadership := self._raft.leadership) is None:
+        if not self._raft.is_leader:
             return
         log_index = expand_index_tag(index_tag, self._raft.last_position.log_index)
         if (replied_at := self._replied_at.get((rank, log_index))) is None:
             if not self._is_for_catch_up(log_index):
                 self._requested_share += SHARE_DECAY * flags.sum() / max(len(flags), 1)
-                has_spare = leadership.has_spare_follower()
-                rise_share = PARITY_RISE_SHARE if has_spare else NEEDED_PARITY_RISE_SHARE
-                self._parity_share = min(self._parity_share + rise_share, MAX_PARITY_SHARE)
+                # A request omits one count for each byte of parity.
+                self._shortfall.record_shortfall(flags.sum() + self._parity_bytes, len(flags))
         elif now - self._radio.get_frame_transit_s() < replied_at:
             return  # The request left before the reply arrived.
         counts = sort_readings(self._readings.get(log_index, NO_READINGS))[1]
@@ -254,7 +253,10 @@ class EntryRebuilder:
 
     raft: RaftNode
 
-    def __init__(self, radio: Radio, pending: PendingReadings, tail: LogTail) -> None:
+    def __init__(
+        self, radio: Radio, pending: PendingReadings, tail: LogTail, shortfall: ShortfallEstimator
+    ) -> None:
+        self._shortfall = shortfall
         self._radio = radio
         self._pending = pending
         self._tail = tail
@@ -338,6 +340,12 @@ class EntryRebuilder:
             )
             reference.collect_counts(self._pending)
             self._references[self._key_index] = reference
+            if self.raft.is_caught_up:
+                reading_count = len(reference.entry.keys)
+                self._shortfall.record_entry()
+                self._shortfall.record_shortfall(
+                    reading_count - len(reference.counts), reading_count
+                )
 
     def _request_counts(
         self, leader: int, log_index: int, reference: _Reference, now: float
