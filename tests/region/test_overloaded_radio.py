@@ -2,8 +2,6 @@
 
 from random import Random
 
-import pytest
-
 from gammamesh.evaluation.simulation.measurements import plant_source
 from gammamesh.model.address import is_desk
 from gammamesh.model.decision import Verdict
@@ -36,9 +34,6 @@ def test_a_status_stays_confirmed_while_commits_lag_by_8_s():
     assert not cluster.run_until(lambda: desk.read_status(0).leader_rank is None, 35)
 
 
-@pytest.mark.xfail(
-    raises=AssertionError, reason="no poll is confirmed while a decision awaits its commit"
-)
 def test_a_status_stays_confirmed_while_the_first_decisions_commit_8_s_late():
     cluster = start_cluster(ONE_REGION)
     desk = cluster.desks[0]

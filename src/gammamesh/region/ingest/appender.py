@@ -13,7 +13,7 @@ import msgspec
 
 from gammamesh.consensus.node import RaftNode
 from gammamesh.consensus.types import Entry
-from gammamesh.model.decision import Acceptance, Decision, Reason
+from gammamesh.model.decision import Acceptance, Decision, Reason, Verdict
 from gammamesh.model.reading import LOG_START, LogPosition
 from gammamesh.model.site import RegionLayout
 from gammamesh.model.status import ReplicaState
@@ -30,6 +30,7 @@ from gammamesh.region.log.entries import (
     encode_lag_entry,
     is_decision_entry,
     is_reading_entry,
+    opens_incident,
 )
 from gammamesh.region.log.forks import get_epoch
 from gammamesh.region.log.received_ranges import ReceivedRangeIndex
@@ -141,7 +142,8 @@ class Appender:
         decision = self._state.last_decision
         for entry in log.read_entries(log.applied_index + 1, sys.maxsize):
             readings = tail.apply_packed(entry.data)
-            self._add_unapplied(entry.log_index, entry.term, entry.data, readings)
+            is_blocking = bool(entry.data) and not is_reading_entry(entry.data)
+            self._add_unapplied(entry, readings, None, is_blocking=is_blocking)
             if is_decision_entry(entry.data):
                 decision = decode_successor(entry.data, self._region, decision)
                 self._scorer.follow_decision(decision)
@@ -195,6 +197,8 @@ class Appender:
 
     def append(self, tail: ReceivedRangeIndex, time_s: int, now: float) -> None:
         budget = self._budget
+        if not self.references.are_heads_shared:
+            budget.pending.mark_unshared()
         unapplied_bytes = sum(entry.byte_count for entry in self._unapplied.values())
         unapplied_fraction = unapplied_bytes / budget.link_bytes_per_s
         if unapplied_fraction > MAX_UNAPPLIED_LINK_FRACTION or time_s < tail.time_s:
@@ -237,7 +241,9 @@ class Appender:
             readings = join_readings([readings, backfill])
         floors = [item for item in budget.pending.take_floors(time_s) if tail.is_floor_new(*item)]
         data = tail.append_packed(time_s, readings, floors)
-        reference = self.references.build_reference(data, tail.last_key_bytes, readings)
+        reference = self.references.build_reference(
+            data, tail.last_key_bytes, readings, budget.pending.count_unshared(readings)
+        )
         cost_bytes = estimate_cost_bytes(data, reference)
         budget.record_size(cost_bytes, fresh_count, readings.shape[1] - fresh_count)
         self._propose(data, now, readings, reference)
@@ -253,7 +259,7 @@ class Appender:
         correction, jump_s = tail.timeline.plan_step(step_s, tail.time_s + 1)
         if correction is not None:
             data = encode_correction_entry(correction)
-            self._propose(data, now, tail.apply_packed(data))
+            self._propose(data, now, tail.apply_packed(data), is_blocking=True)
         return jump_s
 
     def is_overwritten_by(self, entry: Entry) -> bool:
@@ -265,7 +271,11 @@ class Appender:
         return self._unapplied.pop(entry.log_index, None) is not None
 
     def find_blocking_index(self) -> int | None:
-        """Return the index of the first unapplied decision, lag or time correction, if any."""
+        """Return the index of the first unapplied entry that no confirmation may pass, if any.
+
+        Such an entry can end a `clear`, opens an incident, or corrects the time. A status that is
+        confirmed before any other entry commits is still right, and hides no danger.
+        """
         indexes = (key for key, entry in self._unapplied.items() if entry.is_blocking)
         return next(indexes, None)
 
@@ -358,7 +368,10 @@ class Appender:
 
     def _propose_lag(self, lag: ScoringLag | None, tail: ReceivedRangeIndex, now: float) -> None:
         data = encode_lag_entry(lag)
-        self._propose(data, now, tail.apply_packed(data))
+        self._propose(data, now, tail.apply_packed(data), is_blocking=self._is_clear())
+
+    def _is_clear(self) -> bool:
+        return self._last_decision is not None and self._last_decision.verdict is Verdict.CLEAR
 
     def _propose_decisions(self, tail: ReceivedRangeIndex, now: float) -> None:
         for decision in self._scorer.take_decisions():
@@ -378,8 +391,9 @@ class Appender:
         self._logged_split_count = self._split_count
         decision = tail.timeline.date_decision(decision, tail.timeline.correction_s)
         data = encode_successor(decision, self._last_decision)
+        is_blocking = self._is_clear() or opens_incident(decision, self._last_decision)
         self._last_decision = decode_successor(data, self._region, self._last_decision)
-        self._propose(data, now)
+        self._propose(data, now, is_blocking=is_blocking)
         self._reporter.observe_proposal(self._last_decision, data, now)
 
     def _propose(
@@ -388,23 +402,20 @@ class Appender:
         now: float,
         readings: PackedReadings = NO_READINGS,
         reference: bytes | None = None,
+        *,
+        is_blocking: bool = False,
     ) -> None:
         log_index = self._raft.propose(data, now, reference)
-        self._add_unapplied(log_index, self._raft.term, data, readings, reference)
+        entry = Entry(log_index, self._raft.term, data)
+        self._add_unapplied(entry, readings, reference, is_blocking=is_blocking)
 
     def _add_unapplied(
-        self,
-        log_index: int,
-        term: int,
-        data: bytes,
-        readings: PackedReadings,
-        reference: bytes | None = None,
+        self, entry: Entry, readings: PackedReadings, reference: bytes | None, *, is_blocking: bool
     ) -> None:
         """A decision counts as one second of the link at most, so that readings queue behind it."""
+        log_index, term, data = entry
         self.references.record_entry(log_index, readings)
         cost_bytes = estimate_cost_bytes(data, reference)
         if is_decision_entry(data):
             cost_bytes = min(cost_bytes, self._budget.link_bytes_per_s)
-        self._unapplied[log_index] = _ScoredEntry(
-            term, cost_bytes, readings, bool(data) and not is_reading_entry(data)
-        )
+        self._unapplied[log_index] = _ScoredEntry(term, cost_bytes, readings, is_blocking)

@@ -8,8 +8,11 @@ from collections import Counter
 from collections.abc import Iterable
 from itertools import islice
 
+import numpy as np
+
 from gammamesh.model.reading import Floor, Reading
 from gammamesh.protocol.codec.packed import (
+    NO_KEYS,
     NO_READINGS,
     TIME_BITS,
     TIME_MASK,
@@ -46,6 +49,7 @@ class PendingReadings:
         self._queued_floor_slots: set[int] = set()
         self._started_s: set[int] = set()
         """The fresh seconds of which some readings have been taken."""
+        self._unshared_keys = NO_KEYS
 
     @property
     def held_count(self) -> int:
@@ -92,6 +96,15 @@ class PendingReadings:
             if is_valid and ledger.is_floor_new(slot, floor_s):
                 self._floors[slot] = floor_s
                 self._queued_floor_slots.add(slot)
+
+    def mark_unshared(self) -> None:
+        """Note that the other replicas may not have heard any reading that is now held."""
+        self._unshared_keys = np.sort(np.fromiter(self._counts, np.int64, self.held_count))
+
+    def count_unshared(self, readings: PackedReadings) -> int:
+        """Return how many of `readings` were held at the last `mark_unshared`."""
+        find_index = self._unshared_keys.searchsorted
+        return int((find_index(readings[0], "right") - find_index(readings[0])).sum())
 
     def remove_committed(self, readings: PackedReadings) -> None:
         for key in readings[0].tolist():

@@ -118,9 +118,12 @@ class ReferenceSender:
                 self._replied_at.pop((rank, oldest_index), None)
 
     def build_reference(
-        self, data: bytes, key_bytes: int, readings: PackedReadings
+        self, data: bytes, key_bytes: int, readings: PackedReadings, unshared_count: int
     ) -> bytes | None:
-        """Return any reference to send for the next entry, whose keys take `key_bytes`."""
+        """Return any reference to send for the next entry, whose keys take `key_bytes`.
+
+        The followers are known to lack `unshared_count` of its readings.
+        """
         if not self.are_heads_shared or self._raft.leadership is None:
             return None
         self._requested_share *= 1 - SHARE_DECAY
@@ -128,9 +131,13 @@ class ReferenceSender:
         has_spare = self._raft.leadership.has_spare_follower()
         share = self._shortfall.get_share(has_spare_follower=has_spare)
         count_bytes = len(data) - key_bytes
-        byte_count = min(int(share * count_bytes), parity.MAX_PARITY_BYTES)
+        repair_bytes = REPAIR_COST_FACTOR * count_bytes
+        unshared_bytes = repair_bytes * unshared_count / max(readings.shape[1], 1)
+        if unshared_bytes > parity.MAX_PARITY_BYTES / 2:
+            return None
+        byte_count = min(int(share * count_bytes + unshared_bytes), parity.MAX_PARITY_BYTES)
         byte_count = self._parity_bytes = byte_count * (byte_count >= MIN_PARITY_BYTES)
-        reply_bytes = REPAIR_COST_FACTOR * self._requested_share * count_bytes
+        reply_bytes = self._requested_share * repair_bytes
         if 1 + DIGEST_BYTES + byte_count + reply_bytes >= count_bytes:
             return None
         counts = sort_readings(readings)[1].tolist() if byte_count else []

@@ -41,6 +41,11 @@ def expand_decision(decision: Decision, previous_sequence: int) -> list[Decision
     return [*(replace(decision, sequence=sequence) for sequence in sequences), decision]
 
 
+def opens_incident(decision: Decision, previous: Decision | None) -> bool:
+    incidents = {source.incident for source in previous.sources} if previous else set()
+    return any(source.incident not in incidents for source in decision.sources)
+
+
 def is_correction_entry(data: bytes) -> bool:
     return data.startswith(CORRECTION_PREFIX)
 
