@@ -13,6 +13,7 @@ from gammamesh.model.config import Config
 from gammamesh.model.config.radio import RadioConfig
 from gammamesh.model.config.storage import StorageConfig
 from gammamesh.model.errors import ProtocolError
+from gammamesh.protocol.codec.repair_messages import REPAIR_DECODER
 from gammamesh.protocol.link.port import Radio
 from gammamesh.region.log.archive import read_archived_readings
 from gammamesh.region.log.repair import ArchiveRepair
@@ -36,10 +37,17 @@ class RepairStation:
         plan = SimpleNamespace(layout=SimpleNamespace(region=0), rank=rank, replica_count=3)
         store = database.get_store(0)
         self.repair = ArchiveRepair(plan, Config(), self.radio, store, LogPrefix(store))
-        self.receive = self.repair.receive
+        self.started_indexes = []
+        """The last index of each segment, in the order in which their first chunks arrive."""
         self.database = database
         self.writes = []
         network.host.add_station(self, network.now)
+
+    def receive(self, peer, payload, now):
+        self.repair.receive(peer, payload, now)
+        header = getattr(REPAIR_DECODER.decode(payload[len(REPAIR) :]), "header", None)
+        if header and header.last_index not in self.started_indexes:
+            self.started_indexes.append(header.last_index)
 
     def handle_session(self, peer, now):
         self.repair.handle_session(peer)
@@ -94,8 +102,11 @@ def test_an_empty_replica_gets_decisions_then_cited_then_newest_segments(loss_fr
     assert read_archived_readings(store, 1, 320) == history.list_readings(1, 320)
     writes = station.writes
     assert writes[0].decisions[0].sequence == 70
+    assert station.started_indexes == [128, 64, 278, 256, 192]
+    # Two peers send at once, so under loss either may finish first.
     last_indexes = [write.segments[0].last_index for write in writes[-5:]]
-    assert (sorted(last_indexes[:2]), last_indexes[2:]) == ([64, 128], [278, 256, 192])
+    if not loss_fraction:
+        assert (sorted(last_indexes[:2]), last_indexes[2:]) == ([64, 128], [278, 256, 192])
 
 
 UNLIMITED_LEADER = pytest.mark.xfail(
