@@ -45,30 +45,10 @@ REST_SD = 0.2
 FIT_PERIOD_S = 8
 """[spec] For the CPU: how long a source that keeps its course goes without a fit of its path."""
 
-REVISED_S = 48
-"""[tuned] Later counts hardly move the part of a path that was this old at its last fit."""
-
 
 def _find_oldest_s(end_s: int) -> int:
-    """Return the start of the oldest page that has fine bins in a fit up to `end_s`."""
+    """Return the start of the oldest page whose passages a fit up to `end_s` revises."""
     return (end_s // PAGE_S - FINE_PAGE_COUNT) * PAGE_S
-
-
-def _find_revised_s(tracks: Iterable[Track]) -> int:
-    """Return the start of the oldest page in which the next fit revises a path of `tracks`."""
-    known_s = min(min(path.fitted_s, course.time_s) for path, course in map(_get_motion, tracks))
-    return (known_s - REVISED_S) // PAGE_S * PAGE_S
-
-
-def _restore_start(path: Path, whole: Path) -> Path:
-    """Return `path`, preceded by the knots that `whole` has before its origin."""
-    count, beam_count = ((path.origin_s - whole.origin_s) // s for s in (KNOT_S, BEAM_KNOT_S))
-    if count == 0:
-        return path
-    sds_m = np.append(whole.sds_m[:count], path.sds_m)
-    beams = np.hstack([whole.beams[:, :beam_count], path.beams])
-    path = replace(path, origin_s=whole.origin_s, sds_m=sds_m, beams=beams)
-    return path.replace_points(np.vstack([whole.points_m[:count], path.points_m]))
 
 
 def _get_motion(track: Track) -> tuple[Path, Course]:
@@ -89,7 +69,6 @@ class TrackPaths:
         self._supports: dict[Track, float] = {}
         self._subtracted: dict[Track, Path] = {}
         self._trials: dict[Track, list[Path]] = {}
-        self._revised_s: dict[Track, int] = {}
 
     def start_path(self, track: Track, course: Course, fit: Fit, path: Path | None) -> None:
         """Give `track` a `path`, or one up to `course`, in place of the points where it stood."""
@@ -102,7 +81,7 @@ class TrackPaths:
             else:
                 state.changes[key].end = change.end
         track.course, track.path, track.passage_ids = course, path or first, {}
-        for cache in self._supports, self._subtracted, self._trials, self._revised_s:
+        for cache in self._supports, self._subtracted, self._trials:
             for other in [item for item in cache if item is track or item not in state.tracks]:
                 del cache[other]
 
@@ -198,20 +177,18 @@ class TrackPaths:
         Each track has been extended to `end_s`. Its item is where a search has found it since its
         own course, which is the anchor of its path.
         """
-        wholes, first_s = [self._anchor_path(track) for track in courses], _find_revised_s(courses)
-        paths = [p.resample(first_s, p.end_s) if p.origin_s < first_s else p for p in wholes]
+        paths = [self._anchor_path(track) for track in courses]
         window = self._build_window(courses, paths, self._state.changes, fit, end_s)
         trials = max((self._trials.get(track, []) for track in courses), key=len)
         solution = self._search.improve_paths(window, paths, [*courses.values()], trials)
         for index, track in enumerate(courses):
             is_new = window.times_s > _get_motion(track)[1].time_s
             self._supports[track] = float(solution.gains[index][is_new].sum())
-            self._subtracted[track], track.path = (
-                _restore_start(items[index], wholes[index])
-                for items in (solution.subtracted, solution.paths)
+            self._subtracted[track], self._trials[track] = (
+                solution.subtracted[index],
+                solution.trials,
             )
-            self._trials[track], track.steps_cps = solution.trials, solution.steps_cps
-            self._revised_s[track] = first_s
+            track.path, track.steps_cps = solution.paths[index], solution.steps_cps
 
     def group_tracks(self, courses: dict[Track, Course]) -> list[dict[Track, Course]]:
         """Split `courses` into the groups that are fitted together, from the closest pair on.
@@ -255,7 +232,7 @@ class TrackPaths:
         """Subtract the path of `track`, which the counts support up to `course`."""
         (path, previous), track.course = _get_motion(track), course
         if path.fitted_s == path.end_s:
-            self._record_passages(track, fit, self._revised_s.get(track, 0), path.end_s)
+            self._record_passages(track, fit, 0, path.end_s)
         elif previous.time_s < course.time_s:
             self._record_passages(track, fit, previous.time_s, path.end_s)
 
