@@ -53,12 +53,24 @@ def test_a_source_that_stands_does_not_continue_a_distant_lost_one(seed):
     assert not list_shared_ids(site, lambda s: s.y_m < 80, lambda s: s.y_m > 100)
 
 
+def measure_excursion_m(scenario, point):
+    """Return the largest distance from `point` of an id that is listed within 25 m of it."""
+    trace = run_scenario(scenario, GROUND_TRUTHS["composed"])
+    sources = [source for decision in trace.decisions for source in decision.sources]
+    pairs = [(s.incident, math.dist((s.x_m, s.y_m), point)) for s in sources]
+    own_ids = {incident for incident, distance_m in pairs if distance_m < 25}
+    return max(distance_m for incident, distance_m in pairs if incident in own_ids)
+
+
 @pytest.mark.long
 def test_the_path_of_a_faint_settled_source_does_not_jump_to_a_patient():
     """From 2,738 s on, a patient of 5.9 cps walks 80 m from a source of 3.5 cps."""
     scenario = compose_scenario("working-port", SiteLayout.GRID, 6_300_006)
-    trace = run_scenario(dataclasses.replace(scenario, end_s=2830), GROUND_TRUTHS["composed"])
-    sources = [source for decision in trace.decisions for source in decision.sources]
-    pairs = [(s.incident, math.dist((s.x_m, s.y_m), (631, 780))) for s in sources]
-    own_ids = {incident for incident, distance_m in pairs if distance_m < 25}
-    assert max(distance_m for incident, distance_m in pairs if incident in own_ids) < 60
+    assert measure_excursion_m(dataclasses.replace(scenario, end_s=2830), (631, 780)) < 60
+
+
+@pytest.mark.long
+def test_the_refit_of_a_new_faint_source_does_not_jump_to_a_distant_patient():
+    """A source of 3.5 cps is found at 2,451 s, while two patients walk 190 m from it."""
+    scenario = compose_scenario("working-port", SiteLayout.GRID, 6_871_002)
+    assert measure_excursion_m(scenario, (766, 543)) < 60

@@ -4,6 +4,7 @@ import math
 
 import pytest
 
+from gammamesh.engine import PAGE_S
 from gammamesh.model.decision import EndReason
 from tests.engine.builders import backfill
 from tests.engine.builders.acceptances import accept_source
@@ -138,3 +139,14 @@ def test_a_brief_source_in_an_outage_does_not_count_as_an_accepted_one_nearby(se
     decisions = replay_with_backfill(site, OUTAGE_S.stop + 10, is_accepted=True)
     sources = [s for item in decisions if item.time_s > OUTAGE_S.start for s in item.sources]
     assert sources and all(math.dist((s.x_m, s.y_m), point) < 40 for s in sources)
+
+
+def test_a_late_page_that_is_newer_than_the_tested_seconds_raises_no_exception():
+    site = SyntheticSite(200, 0, build_layout(5))
+    site.add_source((95, 95), 20.0, START_S + 10)
+    counts, page_s = site.draw_counts(), 32 * PAGE_S
+    monitor = site.create_monitor(counts)
+    monitor.add_counts(START_S, counts[START_S:])
+    monitor.advance(page_s + 1)
+    monitor.mark_late_seconds(page_s, page_s)
+    assert all(decision.sources for decision in monitor.advance(page_s + 40))

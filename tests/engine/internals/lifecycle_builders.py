@@ -68,9 +68,6 @@ class ScriptedReplica:
     def is_in_view(self, track):
         return False
 
-    def is_halo_silent(self, point):
-        return False
-
     def review(self):
         self.incidents.dequeue_due_reports(self)
         if self.incidents.has_pending_reports:

@@ -2,6 +2,7 @@
 
 import pytest
 
+from gammamesh.engine.incidents.evidence import convert_to_source
 from gammamesh.engine.state.structures import build_empty_state
 from gammamesh.engine.tracking.track import TrackState
 from tests.engine.builders.lifecycle import GEOMETRY, add_cited_track
@@ -62,3 +63,21 @@ def test_a_new_leader_does_not_list_a_backfilled_visit_again(has_failover, follo
     assert leader.publisher.last.sequence > sequence
     decisions = run_reviews(follower if has_failover else leader, 30)
     assert [source.incident for decision in decisions for source in decision.sources] == []
+
+
+def test_a_corrected_listing_of_a_past_source_is_not_repeated():
+    """The neighbor's first estimate is 52 m off, and cites later seconds than its correction."""
+    replica = BackfilledReplica(build_empty_state(GEOMETRY.slot_count, 1020))
+    estimate = build_estimate((360.0, 200.0))
+    misplaced = estimate._replace(point=(405.0, 174.0), statistic=12.0)
+    for sources in (
+        (convert_to_source(misplaced, "2-9", 850, 910),),
+        (convert_to_source(estimate, "2-9", 870, 900),),
+        (),
+    ):
+        replica.incidents.neighbors.queue_report(2, sources, 0)
+        replica.review()
+    for track in replica.state.tracks:
+        track.state, track.ended_s = TrackState.ENDED, replica.state.time_s
+    add_past_track(replica, estimate, 870, 900)
+    assert not any(decision.sources for decision in run_reviews(replica, 30))

@@ -315,7 +315,7 @@ class ChangeDetector:
         track = None if is_refuted else self._find_neighboring_track(candidate)
         if track is None:
             if self._alarm_test.is_source(candidate, fit):
-                if tracker.is_only_in_backfill(candidate, fit):
+                if tracker.is_only_in_backfill(candidate.template, candidate.onset, fit):
                     return False
                 self._accept_source(candidate, fit)
                 return True

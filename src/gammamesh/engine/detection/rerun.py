@@ -48,6 +48,7 @@ class Finding:
     """One source of a rerun. `origin` is its incident in the region, if it stood at the start.
 
     `best` is its track as of the estimate to publish, and `changes` are those of all its tracks.
+    It `has_moved` once a path has followed it.
     `adopted` is the copy that the region has. It `is_complete` once the region has its end.
     """
 
@@ -58,6 +59,7 @@ class Finding:
     changes: dict[int, Change] = field(default_factory=dict)
     adopted: Track | None = None
     is_complete: bool = False
+    has_moved: bool = False
 
 
 class Rerun:
@@ -131,6 +133,7 @@ class Rerun:
         track, best, geometry = finding.incident.track, finding.best, self._geometry
         assert track is not None
         finding.is_complete &= track.state is TrackState.ENDED
+        finding.has_moved |= track.path is not None
         for key in self.state.changes.keys() & {track.change_id, *track.earlier_change_ids}:
             finding.changes[key] = self.state.changes[key]
         if track.citation is None:

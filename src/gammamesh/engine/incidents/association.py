@@ -217,6 +217,14 @@ def measure_mismatch(geometry: Geometry, track: Track, source: Source, is_confir
     return math.dist(point, (source.x_m, source.y_m)) / limit_m
 
 
+def is_located(geometry: Geometry, track: Track, source: Source) -> bool:
+    """Return whether the published `source` has the position of `track`, within their errors."""
+    point, radius_m = track.estimate.point, math.hypot(track.estimate.radius_m, source.radius_m)
+    limit_m = min(max(radius_m, geometry.spacing_m), MAX_MATCH_REACH * geometry.spacing_m)
+    limit_m += OUTSIDE_ERROR_RATIO * max(geometry.get_distance_outside_m(point), 0)
+    return math.dist(point, (source.x_m, source.y_m)) < limit_m
+
+
 def measure_report_mismatch(
     geometry: Geometry, track: Track, report: Source, is_confirmed: bool
 ) -> float:

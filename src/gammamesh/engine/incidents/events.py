@@ -275,11 +275,9 @@ class Incidents:
             self.apply_decision(self._queued_decisions.pop(0), fit)
         self.update()
         for incident in list(self._state.incidents):
-            if (predecessor := self._registry.find_predecessor(incident)) is None:
-                continue
-            if self._registry.is_repetition(predecessor, incident):
-                self._registry.merge_incident(incident, predecessor)
-            else:
+            if original := self._registry.find_original(incident):
+                self._registry.merge_incident(incident, original)
+            elif predecessor := self._registry.find_predecessor(incident):
                 self._registry.continue_incident(predecessor, incident)
         for incident in list(self._state.incidents):
             if self._is_merge_overdue(incident):

@@ -84,6 +84,11 @@ def _has_settled_track(incident: Incident) -> bool:
     return track.last_s - track.changed_s >= SETTLING_S
 
 
+def _postpone_onset(track: Track, onset_s: int) -> None:
+    track.first_s = max(track.first_s, onset_s)
+    track.changed_s = max(track.changed_s, track.first_s)
+
+
 class IncidentRegistry:
     """Every track has one incident, and every id at most one."""
 
@@ -107,8 +112,10 @@ class IncidentRegistry:
     def remember_ended(self, source: Source) -> None:
         """Keep a neighbor's ended `source`, so that late readings of it continue its incident."""
         outside_m = self._geometry.get_distance_outside_m((source.x_m, source.y_m))
-        is_known = any(item.id == source.incident for item in self._state.incidents)
-        if not is_known and outside_m < association.OPEN_REACH * self._geometry.spacing_m:
+        known = next((item for item in self._state.incidents if item.id == source.incident), None)
+        if known and known.source and known.state is State.ENDED:
+            known.remember_source(source)  # this region may have missed its last reports
+        elif not known and outside_m < association.OPEN_REACH * self._geometry.spacing_m:
             incident = self.add_incident(incident_id=source.incident)
             incident.remember_source(source)
             apply_event(incident, Event.VANISHED, min(source.last_s, self._state.time_s))
@@ -146,16 +153,24 @@ class IncidentRegistry:
             self._apply(incident, Event.CONFIRMED)
         self.merge_incident(successor, incident)
 
-    def is_repetition(self, incident: Incident, successor: Incident) -> bool:
-        """Return whether `successor` only shows again the stay of the ended `incident`."""
-        source, track = incident.source, successor.track
-        if not (source and track) or successor.live_track or incident.state is not State.ENDED:
-            return False
-        is_covered = track.last_s <= self._find_departure_s(incident, source) + SETTLING_S
-        # A listing that was far off, as from a partial backfill, has not located this source.
-        distance_m = math.dist(track.estimate.point, (source.x_m, source.y_m))
-        is_covered &= distance_m < self._geometry.spacing_m
-        return successor.id is None and is_covered and self._is_same_stay(incident, source, track)
+    def find_original(self, suspect: Incident) -> Incident | None:
+        """Return the incident whose published stay the ended track of `suspect` only shows again.
+
+        A listed incident without a live track is left to `find_predecessor`, which revises it.
+        """
+        track = suspect.track
+        if suspect.id or suspect.state is not State.SUSPECT or not track or suspect.live_track:
+            return None
+        for incident in self._state.incidents:
+            source = incident.source
+            is_revisable = incident.state in LISTED_STATES and not incident.live_track
+            if source is None or incident.state is State.MERGED or is_revisable:
+                continue
+            is_covered = track.last_s <= self._find_departure_s(incident, source) + SETTLING_S
+            is_covered &= association.is_located(self._geometry, track, source)
+            if is_covered and self._is_same_stay(incident, source, track):
+                return incident
+        return None
 
     def yield_to_report(self, incident: Incident) -> None:
         """Merge the listed `incident` into the id under which a neighbor reports its source."""
@@ -198,8 +213,8 @@ class IncidentRegistry:
         """End `incident`, and list its track as a new source."""
         track, incident.track = incident.track, None
         assert track is not None and track.citation is not None
-        track.first_s, track.risen_s = max(track.first_s, track.citation.first_s), 0
-        track.changed_s = max(track.changed_s, track.first_s)
+        _postpone_onset(track, track.citation.first_s)
+        track.risen_s = 0
         self._apply(self.add_incident(track=track), Event.CONFIRMED)
         incident.source = incident.moving_source = None  # or that track could continue it
         self._apply(incident, Event.VANISHED)
@@ -296,7 +311,7 @@ class IncidentRegistry:
                 continue
             if self._is_same_stay(incident, source, track):
                 odds[incident] = math.inf
-            elif track.state is TrackState.MOVING or not self._may_stand_elsewhere(incident, track):
+            elif track.state is TrackState.MOVING or incident.moving_source:
                 nats = compute_continuation_nats(self._geometry, self._state, incident, track)
                 speed_m_s = estimate_speed(self._geometry, incident)
                 if nats > get_required_nats(track, speed_m_s, is_listed=successor.id is not None):
@@ -432,6 +447,8 @@ class IncidentRegistry:
         self._replace_reported_track(incident, source)
         if self._needs_track(incident, source, 0):
             if other := self._find_nearby(source, excluded, association.measure_mismatch):
+                if other.id and other.track:  # the log dates this source, not the other id's
+                    _postpone_onset(other.track, source.onset_s)
                 self.merge_incident(other, incident)
             elif not self._is_succeeded(source):
                 self._add_track(incident, source, fit)
@@ -481,17 +498,6 @@ class IncidentRegistry:
             return False
         arrival_s, departure_s = incident.track.get_possible_stay(self._state.changes)
         return arrival_s <= source.last_s and source.first_s <= departure_s
-
-    def _may_stand_elsewhere(self, incident: Incident, track: Track) -> bool:
-        """Return whether the source of the ended `incident` may still stand, away from `track`.
-
-        The reports of a silent neighbor time out, which does not show that its source has left.
-        """
-        source = incident.source
-        if incident.state is not State.ENDED or incident.moving_source or source is None:
-            return False
-        mismatch = association.measure_mismatch(self._geometry, track, source, is_confirmed=False)
-        return mismatch >= 1 and self._tracker.is_halo_silent((source.x_m, source.y_m))
 
     def _detach_track(self, incident: Incident) -> None:
         """Leave the track of `incident`, which no longer describes it, to an ended incident."""

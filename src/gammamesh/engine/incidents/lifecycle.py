@@ -4,6 +4,7 @@ A leader derives the events from its tracks, its neighbors' reports and the acce
 also gets them from the log, whose `ended` items name the event that the leader applied.
 """
 
+import math
 from enum import Enum, StrEnum, auto
 from typing import NamedTuple
 
@@ -143,7 +144,12 @@ class Incident(Struct, eq=False, kw_only=True, omit_defaults=True, weakref=True)
         return self.track if self.track and self.track.state is not TrackState.ENDED else None
 
     def remember_source(self, source: Source) -> None:
-        if self.source is None or source.last_s >= self.source.last_s:
+        """`source` replaces one from newer readings only if it corrects a standing position."""
+        known = self.source or source
+        distance_m = math.dist((source.x_m, source.y_m), (known.x_m, known.y_m))
+        is_correction = distance_m > source.radius_m and source.statistic > known.statistic
+        is_correction &= not (source.is_moving or self.moving_source)
+        if is_correction or source.last_s >= known.last_s:
             self.source = source
             self.moving_source = source if source.is_moving else self.moving_source
 

@@ -11,7 +11,7 @@ from gammamesh.engine.background.history import History
 from gammamesh.engine.detection.classifier import PEAK_REACH
 from gammamesh.engine.detection.rerun import Finding, Rerun
 from gammamesh.engine.geometry import Geometry
-from gammamesh.engine.incidents.association import describe_track, is_same_source
+from gammamesh.engine.incidents.association import describe_track, is_located, is_same_source
 from gammamesh.engine.incidents.lifecycle import Event, Incident, State, apply_event
 from gammamesh.engine.incidents.trails import (
     Segment,
@@ -21,7 +21,7 @@ from gammamesh.engine.incidents.trails import (
     measure_mismatches,
 )
 from gammamesh.engine.parameters import PARAMETERS
-from gammamesh.engine.tracking.pauses import Pauses
+from gammamesh.engine.tracking.pauses import Pauses, drop_components
 from gammamesh.engine.tracking.track import Track, TrackState
 from gammamesh.engine.tracking.tracker import FRINGE_SHARE, is_late
 
@@ -65,7 +65,7 @@ class PastSources:
         (departure, point), track = max(stays), finding.incident.live_track
         has_left = track is None or math.dist(track.estimate.point, point) > self._spacing_m
         if has_left and (incident := self._find_incident(rerun, finding)):
-            self._pauses.apply_departure(incident, point, departure)
+            self._pauses.apply_departure(incident, point, departure, was_seen=bool(finding.best))
 
     def _adopt_finding(self, rerun: Rerun, finding: Finding) -> None:
         state, incidents = self._state, self._list_incidents(rerun, finding)
@@ -112,7 +112,11 @@ class PastSources:
 
         In each second, a trail counts only for the source of the rerun that is nearest to it.
         """
-        incidents = [item for item in self._state.incidents if item.state is not State.MERGED]
+        incidents = [
+            item
+            for item in self._state.incidents
+            if item.state is not State.MERGED and not self._is_listed_elsewhere(item, finding)
+        ]
         origins = [item for item in incidents if item is finding.origin]
         # An unnamed origin may only hold a track that another incident has replaced.
         is_named = any(item.id or item.state is not State.ENDED for item in origins)
@@ -136,6 +140,19 @@ class PastSources:
                 is_timely = incident.id is not None and not _is_replaceable(incident, finding)
                 matches[incident] = is_timely and matched_s >= MATCHED_S, matched_s
         return sorted(matches, key=matches.__getitem__, reverse=True) + origins
+
+    def _is_listed_elsewhere(self, incident: Incident, finding: Finding) -> bool:
+        """Return whether the listing of `incident` does not lead to the source of `finding`.
+
+        Invariant: a finding joins an id only if that id has been, or will be, published at the
+        finding's position. Otherwise it becomes a suspect, and is listed like any new source.
+        """
+        source, best = incident.source, finding.best
+        if source is None or best is None or incident.moving_source or finding.has_moved:
+            return False
+        if incident.record and _is_replaceable(incident, finding):
+            return False
+        return not is_located(self._geometry, best, source)
 
     def _merge_past_incident(self, incident: Incident, survivor: Incident, first_s: int) -> None:
         """Withdraw what reruns added from `first_s` on, of a source that `survivor` subtracts."""
@@ -226,6 +243,8 @@ class PastSources:
     def _add_change(self, change: Change) -> int:
         for span in filter(None, (change.start, change.end)):
             self._history.reopen(span)
+        # The scene has fitted those counts without `change`, and perhaps from partial readings.
+        drop_components(self._state.scene, change.point, self._spacing_m)
         return self._state.add_change(change)
 
 

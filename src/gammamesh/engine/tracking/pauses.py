@@ -18,6 +18,7 @@ from gammamesh.engine.geometry import Geometry
 from gammamesh.engine.incidents.lifecycle import Event, Incident, apply_event
 from gammamesh.engine.incidents.trails import clip_trail
 from gammamesh.engine.parameters import PARAMETERS
+from gammamesh.engine.scene.state import SceneState
 from gammamesh.engine.tracking.source_changes import RIVAL_ODDS
 from gammamesh.engine.tracking.source_meter import SourceMeter, compute_absence_nats
 from gammamesh.engine.tracking.track import Track, TrackState
@@ -29,6 +30,11 @@ MIN_PAUSE_S = 8
 
 def _divide_span(span: Span, step_s: int) -> list[Span]:
     return list(pairwise([*range(*span, step_s), span[1]]))
+
+
+def drop_components(scene: SceneState, point: Point, radius_m: float) -> None:
+    """Remove the components within `radius_m` of `point`. Those of tracks are seeded again."""
+    scene.components = [c for c in scene.components if math.dist(c.point, point) >= radius_m]
 
 
 class Pauses:
@@ -43,21 +49,25 @@ class Pauses:
             self._measure_absence(track, change, fit, part, span[0]) > RIVAL_ODDS
             for change in track.list_changes(self._state.changes)
             for part in (span, *_divide_span(span, MIN_PAUSE_S))
-            if change.start[1] <= part[0] and change.is_standing(part[1])
+            if change.start[1] <= part[0] < part[1] and change.is_standing(part[1])
         )
 
-    def apply_departure(self, incident: Incident, point: Point, departure: Span) -> None:
+    def apply_departure(
+        self, incident: Incident, point: Point, departure: Span, *, was_seen: bool
+    ) -> None:
         """End `incident` if its track stayed at `point`, which its source left within `departure`.
 
         If later counts show a source, the track continues under a new incident. It stays in the
-        background model throughout, so that source needs no second alarm test.
+        background model throughout, so that source needs no second alarm test. Unless the source
+        `was_seen` before `departure`, its onset may only have been dated too early, in a gap.
         """
         state, track, source = self._state, incident.track, incident.source
         if track is None or (incident.report and not incident.record):
             return  # only its owner ends it
         # An id that was opened after the pause, here or by a leader, is the later source's already.
         onset_s = source.onset_s if source else track.first_s
-        if onset_s >= departure[0] or (incident.live_track and track.found_s > departure[1]):
+        is_found_later = track.found_s > departure[1] and (incident.live_track or not was_seen)
+        if onset_s >= departure[0] or is_found_later:
             return
         stays = [
             change
@@ -128,11 +138,8 @@ class Pauses:
             trail = clip_trail(incident.trail, (later.first_s, NEVER_S))
             state.incidents.append(Incident(since_s=state.time_s, track=later, trail=trail))
         self._end_track(track, end)
-        # The scene may have fitted both sources as one. It seeds them again from their tracks.
-        scene, point = state.scene, track.estimate.point
-        scene.components = [
-            item for item in scene.components if math.dist(item.point, point) >= self._spacing_m
-        ]
+        # The scene may have fitted both sources as one.
+        drop_components(state.scene, track.estimate.point, self._spacing_m)
         incident.trail = clip_trail(incident.trail, (0, departure[1]))
         # These may describe the later source, which would then continue `incident`.
         incident.source = incident.moving_source = None

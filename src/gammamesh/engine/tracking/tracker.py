@@ -50,9 +50,6 @@ TRAIL_S = 120
 SIMULTANEOUS_S = 8
 """[tuned] Onsets that are closer together may be one."""
 
-HALO_SILENCE_S = 20
-"""[spec] Twice the p99 transport time, and less than the timeout of a neighbor's reports."""
-
 FRINGE_SHARE = 0.3
 """[tuned] Of the energy of an excess: a source that can add this much explains it."""
 
@@ -272,7 +269,7 @@ class Tracker:
         if self._adopt_joint_estimate(track, window, first_s, end_s):
             return
         estimate = self._meter.locate_source(window, previous.point, previous.attenuation_per_m)
-        if estimate is not None and self._may_be_rain(track, estimate, fit):
+        if estimate is not None and self._is_other_source(track, estimate, fit):
             return
         is_first = track.citation is None and not track.is_external
         is_new = self._state.time_s <= track.found_s + SETTLING_S and not track.is_external
@@ -302,17 +299,25 @@ class Tracker:
             is_first and estimate is None
         )
 
-    def _may_be_rain(self, track: Track, estimate: Estimate, fit: Fit) -> bool:
-        """Return whether `estimate`, far from the located `track`, may be the side of a shower.
+    def _is_other_source(self, track: Track, estimate: Estimate, fit: Fit) -> bool:
+        """Return whether `estimate`, far from the located `track`, fits something else.
 
-        That side fits a strong, distant source. Rain doubles no rate.
+        It is the source of `track` only if it explains that as its fringe. The side of a shower
+        also fits a strong, distant source, but rain doubles no rate.
         """
         reach_m = PEAK_REACH * self._geometry.spacing_m + track.estimate.radius_m
         if track.citation is None or math.dist(estimate.point, track.estimate.point) < reach_m:
             return False
+        if not (track.is_doubtful or self._can_explain(estimate, track.signal)):
+            return True
         levels_cps = fit.states[-1, smoother.REFERENCE]
         is_doubled = (predict_excess(self._geometry, estimate) > levels_cps) & (levels_cps > 0)
         return fit.get_wetness() > PARAMETERS.dry_field and not is_doubled.any()
+
+    def _can_explain(self, estimate: Estimate, excess: Floats) -> bool:
+        # A ceiling above the excess at one detector cannot explain the excess at another.
+        explained = np.minimum(self._locator.predict_ceiling(estimate), excess)
+        return bool(explained @ excess >= FRINGE_SHARE * excess @ excess)
 
     def _adopt_joint_estimate(
         self, track: Track, window: Measurement, first_s: int, end_s: int
@@ -397,25 +402,25 @@ class Tracker:
         is_assumed = self._is_assumed(track, self._state.changes[track.change_id])
         return shares.mean() > 1 / 2 and not is_assumed
 
-    def is_halo_silent(self, point: Point) -> bool:
-        """Return whether `point` is in a neighbor's area, and no halo slot near it still reads."""
-        slots, end_s = self.list_nearest_slots(point), self._state.time_s + 1
-        if self._geometry.own[slots[0]]:
-            return False
-        counts = self._history.read_counts(end_s - HALO_SILENCE_S, end_s)
-        return bool((counts[:, slots[~self._geometry.own[slots]]] < 0).all())
+    def is_only_in_backfill(self, signal: Floats, onset: Span, fit: Fit) -> bool:
+        """Return whether a source of `signal` began in an untested late page, and may have left.
 
-    def is_only_in_backfill(self, candidate: Candidate, fit: Fit) -> bool:
-        """Return whether `candidate` began in an untested late page, and has left since.
-
-        A step up to the present dilutes it, so the test of that page estimates it better.
+        A step up to the present dilutes it, so the test of that page estimates it better. A diluted
+        source is too faint for the newest seconds to exclude, so the later half must show it.
         """
-        first_s, end_s = candidate.onset
+        first_s, end_s = onset
         numbers = range(first_s // PAGE_S, end_s // PAGE_S + 1)
         if self._history.store.late_pages.isdisjoint(numbers) or end_s > fit.end_s - LATE_S:
             return False
-        window = self._meter.measure_total([], fit, fit.end_s - LATE_S, fit.end_s, first_s)
-        return compute_absence_nats(window, candidate.template) > 0
+
+        def measure_absence(length_s: int) -> float:
+            window = self._meter.measure_total([], fit, fit.end_s - length_s, fit.end_s, first_s)
+            return compute_absence_nats(window, signal)
+
+        half_s = min((fit.end_s - end_s) // 2, WINDOW_S)
+        return measure_absence(LATE_S) > 0 or (
+            half_s > LATE_S and measure_absence(half_s) > -PARAMETERS.exclusion_nats
+        )
 
     def _find_interference_end_s(self, track: Track, end_s: int) -> int:
         """Return when another source last came or left near `track` before `end_s`, or 0.
@@ -479,9 +484,7 @@ class Tracker:
 
     def is_fringe(self, track: Track, excess: Floats, onset: Span) -> bool:
         """Return whether `excess` began with a change of `track`, and is within its scatter."""
-        # A ceiling above the excess at one detector cannot explain the excess at another.
-        explained = np.minimum(self._locator.predict_ceiling(track.estimate), excess)
-        if explained @ excess < FRINGE_SHARE * excess @ excess:
+        if not self._can_explain(track.estimate, excess):
             return False
         if track.state is TrackState.MOVING:
             return onset[1] + SIMULTANEOUS_S >= track.first_s and not track.is_followed
