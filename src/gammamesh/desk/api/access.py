@@ -5,6 +5,7 @@ from collections.abc import AsyncIterator
 from typing import Annotated
 
 from fastapi import Depends, HTTPException, Request
+from fastapi.requests import HTTPConnection
 from fastapi.security import HTTPAuthorizationCredentials, HTTPBearer
 
 from gammamesh.desk.logins import Identity
@@ -25,14 +26,18 @@ async def wait_for_token_records(desk: Desk, authorization: Authorization) -> No
         await wait_for_peers(desk)
 
 
-async def read_token(
-    request: Request, authorization: Annotated[Authorization, Depends(HTTPBearer(auto_error=False))]
-) -> Authorization:
-    await wait_for_token_records(request.app.state.desk, authorization)
-    return authorization
+class TokenReader(HTTPBearer):
+    """It extends the scheme, because each level of dependencies adds to every request's cost."""
+
+    async def __call__(self, request: HTTPConnection) -> Authorization:
+        authorization = await super().__call__(request)
+        await wait_for_token_records(request.app.state.desk, authorization)
+        return authorization
 
 
-BearerToken = Annotated[Authorization, Depends(read_token)]
+BearerToken = Annotated[
+    Authorization, Depends(TokenReader(scheme_name="HTTPBearer", auto_error=False))
+]
 
 
 def build_refusal(desk: Desk, token: str) -> HTTPException:
