@@ -5,7 +5,7 @@
 Prints one JSON object for each phase. Times are in milliseconds unless their name says otherwise.
 `console` and `phone` count from the desk's receipt of a decision, and `alarm` from the region's
 publication to the event stream. With `--cpu-share`, a second phase stops the desk for the rest of
-every 100 ms, and a third one shows whether it recovers.
+every 100 ms, and two more show whether it recovers.
 """
 
 import asyncio
@@ -294,7 +294,7 @@ def main(
         signer = LinkSigner(secret, node_plan.deployment_id)
         readers = Readers(read_json(contact_path, DeskContact), signer, publish_times)
         ports, screen_counts = (tak_port, webhook_port), (console_count, phone_count)
-        cpu_shares = [1, cpu_share, 1] if cpu_share < 1 else [1]
+        cpu_shares = [1, cpu_share, 1, 1] if cpu_share < 1 else [1]
         uvloop.run(
             measure_desk(
                 readers, processes[0], is_busy, ports, screen_counts, cpu_shares, duration_s

@@ -107,6 +107,7 @@ def test_status_records_are_rebuilt_in_rotation_and_age_meanwhile(desk, monkeypa
             return [item.confirmed_age_s for item in asyncio.run(cache.read_snapshot()).statuses]
 
     monkeypatch.setattr(statuses, "MIN_REFRESH_COUNT", 1)
+    monkeypatch.setattr(statuses, "MAX_RECORD_LIFETIME_S", 1.0)
     desk.stop()
     cache, start = desk.desk.statuses, round(desk.clock.get_now()) + 5
     assert read_ages(0) == [1, 1, 1, 1]

@@ -25,6 +25,8 @@ from gammamesh.runtime.turns import TurnMeter
 
 RECEIVE_BYTES = 2048
 MAX_DATAGRAMS_PER_READ = 2048
+MAX_DESK_READ_S = 0.3
+"""A desk's event loop also delivers what it has read, so a backlog must not take all its time."""
 MAX_LEARNED_ROUTE_COUNT = 4096
 READ_DELAY_S = 0.003
 MAX_POLLING_CPU_S = 0.015
@@ -183,7 +185,10 @@ class UdpRunner:
 
     def _receive_frames(self) -> None:
         receive_frame = self.host.receive_frame
+        deadline = math.inf if self._plan.desk is None else time.monotonic() + MAX_DESK_READ_S
         for _ in range(MAX_DATAGRAMS_PER_READ):
+            if time.monotonic() >= deadline:
+                return
             try:
                 datagram, origin = self._socket.recvfrom(RECEIVE_BYTES)
             except BlockingIOError:

@@ -4,6 +4,7 @@ import asyncio
 import math
 import operator
 import time
+from collections import deque
 from typing import NamedTuple
 
 import msgspec
@@ -26,8 +27,11 @@ from gammamesh.desk.types.schema import (
 )
 from gammamesh.model.decision import Cause, Reason, Verdict
 
-PAUSE_FACTOR, MAX_PAUSE_S = 10.0, 0.5
-"""A build is followed by a pause of this many times its duration, however much changes."""
+PAUSE_FACTOR, MAX_PAUSE_S = 10.0, 1.0
+"""A build is followed by a pause of this many times its duration, however much changes.
+
+That is the shortest of the last three, since a collection or another process may have delayed one.
+"""
 
 
 class RegionRow(msgspec.Struct, array_like=True, gc=False):
@@ -111,6 +115,7 @@ class OverviewCache:
         self._summaries: dict[int, RegionSummary] = {}
         self._summary_times = np.full(len(desk.plan.layouts), -math.inf)
         self._next_build_time = -math.inf
+        self._durations_s = deque[float](maxlen=3)
 
     async def read_json(self) -> bytes:
         overview = await self.read_overview()
@@ -154,7 +159,8 @@ class OverviewCache:
                 session_revision=desk.logins.count_identity_records(),
             )
             now = time.monotonic()
-            self._next_build_time = now + min(PAUSE_FACTOR * (now - started_at), MAX_PAUSE_S)
+            self._durations_s.append(now - started_at)
+            self._next_build_time = now + min(PAUSE_FACTOR * min(self._durations_s), MAX_PAUSE_S)
         return self._overview
 
     async def _read_inputs(self) -> tuple[StatusSnapshot, int, int]:

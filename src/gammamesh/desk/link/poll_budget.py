@@ -7,6 +7,7 @@ confirmations overdue, in all regions at once, and those polls would then quadru
 import math
 
 MAX_TIMER_DELAY_S = 0.25
+"""Below the `MAX_DESK_READ_S` of a turn, so that a backlog of datagrams counts as overload."""
 OVERLOAD_DURATION_S = 20.0
 """Two lifetimes of a confirmation, in which regular polls alone renew the overdue ones."""
 EXTRA_POLLS_PER_S = 30.0

@@ -16,6 +16,7 @@ import time
 from collections import defaultdict, deque
 from collections.abc import Callable, Iterable, Iterator
 from typing import Any
+from weakref import WeakValueDictionary
 
 import msgspec
 import numpy as np
@@ -24,7 +25,7 @@ from gammamesh.desk.change_signal import ChangeSignal
 from gammamesh.desk.geography import Geography
 from gammamesh.desk.link.reconciler import Replacement
 from gammamesh.desk.store.database import DeskStore
-from gammamesh.desk.types.cursor import Cursor, create_cursor
+from gammamesh.desk.types.cursor import Cursor, RegionNumbers, create_cursor
 from gammamesh.desk.types.histories import (
     MAX_ARRIVAL_DELAY_S,
     ReceivedDecision,
@@ -72,6 +73,8 @@ class Mirror:
         self.previous_position = store.published.initial
         """What this desk had published before its start. Its database may lack some of that."""
         self.changed = ChangeSignal()
+        self.stream_cursors = WeakValueDictionary[int, RegionNumbers]()
+        """The sequences of each open event stream."""
         self.acceptances = dict(store.initial.acceptances)
         self.previews = dict(store.initial.previews)
         self._pending_previews: list[ReceivedDecision] = []

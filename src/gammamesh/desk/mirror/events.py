@@ -19,6 +19,8 @@ from gammamesh.desk.types.cursor import Cursor, encode_cursor
 
 HEARTBEAT_INTERVAL_S = 2.0
 STATUS_INTERVAL_S = 0.5
+MAX_TURN_S = 0.05
+"""All streams together encode pages for about this long in one turn of the event loop."""
 
 
 async def stream_events(
@@ -36,6 +38,8 @@ async def stream_events(
     yield b"retry: 1000\nid: %s\n\n" % encode_cursor(cursor).encode()
     interval_s = HEARTBEAT_INTERVAL_S if statuses is None else STATUS_INTERVAL_S
     heartbeat_at = time.monotonic() + interval_s
+    mirror.stream_cursors[id(cursor)] = cursor.sequences
+    resumed_at = time.monotonic()
     while True:
         revision = mirror.changed.revision
         if (regions := np.flatnonzero(mirror.position.epochs > cursor.epochs)).size:
@@ -45,7 +49,9 @@ async def stream_events(
         if page := await _encode_next_page(mirror, cursor):
             yield page
             # Pages from memory never suspend, and must not starve the radio.
-            await asyncio.sleep(0)
+            if time.monotonic() > resumed_at + MAX_TURN_S / len(mirror.stream_cursors):
+                await asyncio.sleep(0)
+                resumed_at = time.monotonic()
             continue
         if statuses is not None:
             snapshot = await statuses.read_snapshot()
@@ -53,6 +59,7 @@ async def stream_events(
             if changes := b"".join(_format_changes(snapshot, cursor, lagging_regions, sent_codes)):
                 yield changes
         await mirror.changed.wait_for_change(revision, heartbeat_at - time.monotonic())
+        resumed_at = time.monotonic()
         if mirror.changed.revision == revision or time.monotonic() >= heartbeat_at:
             yield b": heartbeat\n\n"
             heartbeat_at = time.monotonic() + interval_s

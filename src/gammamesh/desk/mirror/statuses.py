@@ -37,9 +37,10 @@ from gammamesh.protocol.codec.desk_messages import WitnessedCommits
 from gammamesh.runtime.clock import SiteClock
 
 SNAPSHOT_LIFETIME_S = 0.2
-RECORD_LIFETIME_S = 1.0
-MIN_REFRESH_COUNT, REFRESH_FRACTION = 100, 0.25
-"""Of the regions, whose records an expired snapshot rebuilds. The others only get new ages."""
+MIN_RECORD_LIFETIME_S, MAX_RECORD_LIFETIME_S, MAX_BUILD_SHARE = 1.0, 3.0, 0.08
+"""Records last longer than the minimum if rebuilding them would exceed that share of the time."""
+MIN_REFRESH_COUNT = 100
+"""Of the regions whose records an expired snapshot rebuilds. The others only get new ages."""
 START_WAIT_S = 10.0
 FIRST_CONTACT_WAIT_FACTOR = 2.5
 """Times START_WAIT_S. A new site needs over 10 s for its first quorum, and clients wait 30 s."""
@@ -134,6 +135,7 @@ class RegionStatusCache:
         codes = np.zeros(len(plan.layouts), np.int64)
         self._snapshot = StatusSnapshot([], mirror.sequences.copy(), -math.inf, codes, times, times)
         self._aged_at = -math.inf
+        self._record_lifetime_s = MIN_RECORD_LIFETIME_S
         self.adopt_previews()
 
     def is_current(self, region: int) -> bool:
@@ -341,17 +343,24 @@ class RegionStatusCache:
             return snapshot
         statuses, expiry = list(snapshot.statuses), snapshot.expiry
         if now >= expiry:
-            count = max(MIN_REFRESH_COUNT, math.ceil(REFRESH_FRACTION * len(is_due)))
+            fraction = min(SNAPSHOT_LIFETIME_S / self._record_lifetime_s, 1)
+            count = max(MIN_REFRESH_COUNT, math.ceil(fraction * len(is_due)))
             is_due[np.argsort(snapshot.expiries)[:count]] = True
             elapsed_s = (now - np.maximum(snapshot.build_times, self._aged_at)).tolist()
             for region in np.flatnonzero(~is_due).tolist():
                 statuses[region] = _advance_ages(statuses[region], elapsed_s[region])
             expiry, self._aged_at = now + SNAPSHOT_LIFETIME_S, now
         codes, expiries = snapshot.state_codes.copy(), snapshot.expiries.copy()
-        for region in np.flatnonzero(is_due).tolist():
+        regions, started_at = np.flatnonzero(is_due).tolist(), time.monotonic()
+        for region in regions:
             status = self._build_record(region, now)
             statuses[region : region + 1] = [status]
-            codes[region], expiries[region] = encode_state(status), now + _get_lifetime_s(status)
+            codes[region] = encode_state(status)
+            expiries[region] = now + min(self._record_lifetime_s, _get_verdict_lifetime_s(status))
+        if len(regions) >= MIN_REFRESH_COUNT:
+            rotation_s = (time.monotonic() - started_at) * len(is_due) / len(regions)
+            lifetime_s = max(rotation_s / MAX_BUILD_SHARE, MIN_RECORD_LIFETIME_S)
+            self._record_lifetime_s = min(lifetime_s, MAX_RECORD_LIFETIME_S)
         build_times = np.where(is_due, now, snapshot.build_times)
         sequences = self._mirror.sequences.copy()
         self._snapshot = StatusSnapshot(statuses, sequences, expiry, codes, build_times, expiries)
@@ -448,11 +457,11 @@ class RegionStatusCache:
         return age_s if age_s >= 0 else None
 
 
-def _get_lifetime_s(status: RegionStatusRecord) -> float:
+def _get_verdict_lifetime_s(status: RegionStatusRecord) -> float:
     """A verdict must not outlast its confirmation, nor `clear` its evidence."""
-    lifetime_s = RECORD_LIFETIME_S
-    if status.verdict is not Verdict.UNDECIDED:
-        lifetime_s = min(lifetime_s, CONFIRMATION_LIFETIME_S - (status.confirmed_age_s or 0))
+    if status.verdict is Verdict.UNDECIDED:
+        return math.inf
+    lifetime_s = CONFIRMATION_LIFETIME_S - (status.confirmed_age_s or 0)
     if status.verdict is Verdict.CLEAR:
         lifetime_s = min(lifetime_s, MAX_CLEAR_EVIDENCE_AGE_S - (status.evidence_age_s or 0))
     return lifetime_s
