@@ -12,14 +12,15 @@ from gammamesh.desk.api import overview
 from gammamesh.desk.api.turn_queue import TurnQueue
 from gammamesh.desk.change_signal import ChangeSignal
 from gammamesh.desk.incidents import source_count
-from gammamesh.desk.mirror import statuses
+from gammamesh.desk.mirror import events, statuses
 from gammamesh.desk.notifications import tak
 from gammamesh.desk.store.database import open_store
+from gammamesh.desk.types.cursor import create_cursor
 from gammamesh.model.config import Config
 from gammamesh.model.config.desk import DeskConfig
 from tests.desk.scripted_desk import build_decision, build_source, wait_until
 from tests.desk.test_known_sources import CLINIC
-from tests.desk.virtual_desk import build_estimate
+from tests.desk.virtual_desk import build_estimate, run_coroutine
 
 
 def spy_on(owner, name):
@@ -47,6 +48,30 @@ def test_a_new_alarm_is_announced_before_escalations_and_shares_their_commit(vir
         desk.update()
     later = list(desk.outbox.notifications.values())[3:]
     assert ([item.incident for item in later], append.call_count) == (list("zabc"), 1)
+
+
+def test_a_wave_of_escalations_is_spread_over_updates(virtual_desk, clock):
+    desk, counts = virtual_desk, []
+    desk.publish(0, *(build_estimate(f"0-1.{n}", clock.time_s, x_m=20.0 * n) for n in range(20)))
+    desk.update()
+    clock.time_s += 60
+    for _ in range(3):
+        desk.update()
+        counts.append(sum(item.escalated for item in desk.projection.open_incidents.values()))
+    assert counts == [8, 16, 20]
+
+
+def test_a_stream_encodes_many_pages_of_a_backlog_in_one_turn(desk, monkeypatch):
+    async def count_decisions():
+        count, stream = 0, events.stream_events(desk.desk.mirror, create_cursor(4), None)
+        while count < 16:
+            count += (await anext(stream)).count(b"event: decision")
+        return count
+
+    monkeypatch.setattr(events, "MAX_TURN_S", 1e6)
+    desk.publish(*(build_decision(region, n) for region in range(4) for n in range(1, 5)))
+    desk.stop()
+    assert run_coroutine(count_decisions()) == 16
 
 
 def test_only_a_decision_in_its_area_rebuilds_an_explained_incident(virtual_desk, clock):

@@ -1,6 +1,7 @@
 """Keeps incidents current, and escalates the unacknowledged ones."""
 
 import asyncio
+import itertools
 import math
 import time
 from collections.abc import Iterable, Mapping, Sequence
@@ -35,6 +36,8 @@ CHECKPOINT_MARGIN_S = 300.0
 """A start builds the incidents with a decision this soon before the checkpoint, closed or not."""
 DEFERRED_BATCH_SIZE, DEFERRED_BATCH_INTERVAL_S = 20, 0.002
 """An incident takes about 0.7 ms to build, during which the radio link waits."""
+MAX_ESCALATION_COUNT = 8
+"""In one update. Alarms that arrived together, as after an outage, must not stall new ones."""
 
 
 class AlarmHistory(Protocol):
@@ -287,11 +290,12 @@ class IncidentSupervisor:
             alarm: self._deadlines.get(alarm, now + self._escalation_s - (time.time() - alarm[1]))
             for alarm in alarms
         }
-        for (incident_id, attention_at), deadline in self._deadlines.items():
-            regions = self._projection.open_incidents[incident_id].regions
-            # A decision that the restart lost may have ended an alarm from before it.
-            if deadline <= now and not (
-                attention_at < self.started_at
-                and self.get_replication_status(regions).is_refetching
-            ):
-                self._projection.mark_escalated(incident_id)
+        overdue = sorted((at, alarm) for alarm, at in self._deadlines.items() if at <= now)
+        due_ids = (alarm[0] for _, alarm in overdue if not self._may_have_ended(*alarm))
+        for incident_id in itertools.islice(due_ids, MAX_ESCALATION_COUNT):
+            self._projection.mark_escalated(incident_id)
+
+    def _may_have_ended(self, incident_id: str, attention_at: float) -> bool:
+        """A decision that the restart lost may have ended an alarm from before it."""
+        regions = self._projection.open_incidents[incident_id].regions
+        return attention_at < self.started_at and self.get_replication_status(regions).is_refetching
