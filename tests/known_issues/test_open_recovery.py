@@ -12,24 +12,11 @@ from gammamesh.evaluation.simulation.measurements import (
 )
 from gammamesh.simulator.ground_truth.scenario import Shower
 from tests.region.test_returning_nodes import (
-    list_followers,
     sample_unconfirmed_statuses,
     stop_nodes,
 )
 
 pytestmark = pytest.mark.xfail(raises=AssertionError, reason="journal/radio-overload.md")
-
-
-def test_a_region_does_not_stop_again_after_its_followers_have_returned():
-    cluster, random = start_cluster(seed=0), Random(0)
-    for _ in range(3):
-        plant_source(cluster, random, strength_cps=20)
-        cluster.run_for(10)
-    stop_nodes(cluster, list_followers(cluster), 70)
-    restart_s = cluster.time_s
-    cluster.run_for(50)
-    times_s = [time_s for time_s in cluster.checker.regions[0].commit_times_s if time_s > restart_s]
-    assert np.diff(times_s).max() < 5
 
 
 def test_a_region_stays_confirmed_in_a_storm_after_a_node_was_down_for_35_s():

@@ -1,9 +1,12 @@
 """A region with a majority stays confirmed while its other nodes return."""
 
+from random import Random
+
 import numpy as np
 
 from gammamesh.evaluation.simulation.cluster import Cluster
 from gammamesh.evaluation.simulation.measurements import (
+    plant_source,
     start_cluster,
     wait_for_leader,
 )
@@ -48,3 +51,15 @@ def test_the_return_of_three_of_seven_nodes_keeps_a_region_confirmed():
     cluster.run_for(30)
     stop_nodes(cluster, list_followers(cluster)[:3], 60)
     assert np.mean(sample_unconfirmed_statuses(cluster, 60)) <= 0.1
+
+
+def test_a_region_does_not_stop_again_after_its_followers_have_returned():
+    cluster, random = start_cluster(seed=0), Random(0)
+    for _ in range(3):
+        plant_source(cluster, random, strength_cps=20)
+        cluster.run_for(10)
+    stop_nodes(cluster, list_followers(cluster), 70)
+    restart_s = cluster.time_s
+    cluster.run_for(50)
+    times_s = [time_s for time_s in cluster.checker.regions[0].commit_times_s if time_s > restart_s]
+    assert np.diff(times_s).max() < 5
