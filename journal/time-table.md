@@ -534,3 +534,5 @@ At most 118 regions had `no_quorum` at once, in samples 30 s apart, and 54 still
 That oracle asks too much here. In a site's first shower, each detector's response to rain is known only to 20%, which is 3.6 cps at +60%, and a source that arrives during the rise cannot be told from it.
 A linear bound with that prior, and with the rain's field known exactly, expects about 111 alarms within 90 s and 140 by the end. It requires z² of 49, and 5.5 nats from the detectors other than the strongest.
 It is arithmetic on the true rates, and no simulation. The engine found 86 of the 119 threats whose bound was above 120, but only 5 of the 51 between 45 and 120, where its threshold rises with the onset's age.
+
+A further question needs separate machines before the work ends: do the new messages hold on 1,500 slow nodes in that storm, without an exception or a stalled region? The run without faults also needs a twin at 0.5.0 on a fresh seed.
