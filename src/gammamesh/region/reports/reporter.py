@@ -91,6 +91,7 @@ MAX_LAGGING_AGE_S = 20.0
 
 ALARM_COMMIT_S = 2.0
 """Bulk data waits this long after the entry of a new incident, so its push follows at once."""
+PUSH_LEAD_S = 0.05
 STANDBY_DELAY_S = 1.2
 """Lengthens the interval of the reports that only show a desk which followers answer."""
 STALLED_ROUND_S = 3.0
@@ -234,7 +235,7 @@ class DeskReporter:
         self._health: RegionHealth | None = None
         self._next_round: float = math.inf
         self._witness_deadline = self._update_deadline = self._reported_at = -math.inf
-        self._report_deadline = math.inf
+        self._report_deadline, self._reports_allowed_at = math.inf, -math.inf
         self._due_peers: set[int] = set()
         """The desks for which a report is due."""
 
@@ -339,6 +340,12 @@ class DeskReporter:
             payload = encode_push(self._build_push(decision, previous))
             peers = self._list_push_peers()
             self._radio.multicast(peers, payload, Priority.CONTROL, now, reliable=True)
+            if is_urgent and peers:
+                # A message arrives only with the end of its frame, so no other joins this one.
+                self._radio.request_frame(
+                    peers[0], lambda frame, _: frame.close(), Priority.CONTROL, now
+                )
+                self._reports_allowed_at = now + PUSH_LEAD_S
 
     def poll(self, now: float) -> float:
         """Call after the replica has applied its committed entries."""
@@ -356,6 +363,7 @@ class DeskReporter:
             for peer in self._unpolled_desks:
                 if not self._radio.get_backlog_bytes(peer, Priority.CONTROL):
                     self._request_report(peer, now, self._reported_at)
+        self._report_deadline = max(self._report_deadline, self._reports_allowed_at)
         if now >= self._report_deadline:
             self._send_reports(now)
         witness_deadline = self._witness_deadline if self._unpolled_desks else math.inf
