@@ -3,12 +3,15 @@
 import asyncio
 import itertools
 from types import SimpleNamespace
+from unittest import mock
 
 import pytest
 
 from gammamesh.desk.mirror import readings
 from gammamesh.desk.mirror.readings import ReadingCache
 from gammamesh.model.reading import NO_READING
+from gammamesh.runtime.clock import SiteClock
+from tests.desk.scripted_desk import build_plan
 
 
 @pytest.mark.parametrize("is_concurrent", [False, True])
@@ -35,6 +38,25 @@ def test_a_reader_gets_what_was_committed_before_its_request(is_concurrent):
 
     assert asyncio.run(run_readers()) == [[30, NO_READING], *[[30, 31]] * 3]
     assert len(transfers) == 2
+
+
+def test_a_retry_gets_the_readings_of_a_transfer_that_outlasted_its_request():
+    """Each transfer ends just after its request's timeout, and no detector recorded second 1."""
+    link = mock.Mock()
+    cache = ReadingCache(build_plan().layouts, link, SiteClock(), lambda: None)
+
+    async def is_request_answered():
+        request = asyncio.create_task(cache.fetch_readings(0, [0], 1, 2, keep_result=True))
+        for _ in range(10):
+            await asyncio.sleep(0)
+        is_answered = not request.cancel()
+        link.request_readings.call_args.args[5]([(0, 2, 30)])
+        return is_answered
+
+    async def repeat_request():
+        return [await is_request_answered() for _ in range(3)]
+
+    assert any(asyncio.run(repeat_request()))
 
 
 def create_cache(missing_keys=()):
