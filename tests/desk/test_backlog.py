@@ -114,6 +114,17 @@ def test_a_difference_from_another_base_is_not_delivered(is_pushed):
     assert_delivered(cluster)
 
 
+@pytest.mark.parametrize("loss_fraction", [0.0, 0.1])
+def test_evidence_arrives_on_busy_radios_within_a_packages_timeout(loss_fraction):
+    cluster, results = Cluster(loss_fraction), []
+    cluster.history.append_seconds(256)
+    cluster.run_for(15)
+    cluster.link.request_readings(0, range(SLOT_COUNT), 1, 170, cluster.network.now, results.append)
+    cluster.network.host.wake(cluster.link, cluster.network.now)
+    run_busy(cluster, 110)
+    assert results == [cluster.history.list_readings(1, 170)]
+
+
 def test_a_short_gap_is_not_previewed():
     cluster = create_backlog(3)
     cluster.run_for(2 * PREVIEW_AFTER_S)

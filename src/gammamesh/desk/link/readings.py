@@ -21,8 +21,10 @@ from gammamesh.region.clock.timeline import TimeMapping
 MAX_QUEUED_PAGE_COUNT = 256
 """Per region: about half an hour of radio time."""
 
-SILENCE_TIMEOUT_S = 8.0
-PAGE_TIMEOUT_S = 90.0
+SILENCE_TIMEOUT_S, STALL_TIMEOUT_S = 8.0, 20.0
+"""Before a replica's first frame after the request, and after its last one."""
+PAGE_TIMEOUT_S = 300.0
+"""A page takes up to 4 minutes of a full radio. Asking another replica sooner doubles the load."""
 BACKOFF_S = 30.0
 
 ReadingCallback = Callable[[list[Reading] | None], None]
@@ -145,7 +147,8 @@ class ReadingFetcher:
         self, leader_rank: int | None, heard_times: list[float], now: float
     ) -> Iterator[tuple[int, ReadingRequest]]:
         for rank, (_, page, sent_at) in list(self._requests.items()):
-            is_silent = now - max(sent_at, heard_times[rank]) > SILENCE_TIMEOUT_S
+            heard_at = heard_times[rank] if heard_times[rank] > sent_at else -math.inf
+            is_silent = now > max(sent_at + SILENCE_TIMEOUT_S, heard_at + STALL_TIMEOUT_S)
             if is_silent or now - sent_at > PAGE_TIMEOUT_S:
                 del self._requests[rank]
                 self._failure_times[rank] = now

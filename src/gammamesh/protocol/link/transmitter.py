@@ -12,7 +12,7 @@ from typing import NamedTuple, Protocol
 
 from cryptography.hazmat.primitives.ciphers.aead import AESCCM
 
-from gammamesh.model.address import is_detector, is_replica, split_replica_address
+from gammamesh.model.address import is_desk, is_detector, is_replica, split_replica_address
 from gammamesh.protocol.codec.frame import (
     CIPHER_KEY_BYTES,
     MAX_COUNTER,
@@ -36,7 +36,8 @@ MIN_BULK_FRAME_BYTES = 70
 SHARE_FRAME_BYTES, SHARE_INTERVAL_S, REGION_SHARE_INTERVAL_S = 120, 15.0, 3.5
 """While backfill waits, it gets at least one such frame in each interval.
 
-The second interval is for backfill to the own replicas, without which the log stays incomplete.
+The second interval is for backfill to the own replicas, without which the log stays incomplete,
+and for the evidence that a desk has requested.
 """
 RESERVATION_HOLD_S = 0.1
 """Bulk data waits this long for a reserved frame that is late."""
@@ -323,8 +324,8 @@ class Transmitter:
 
     def _get_share_interval_s(self) -> float:
         items = self.queue.items[Priority.BACKFILL]
-        is_for_log = any(item.links[0].is_own_replica for item in items)
-        return REGION_SHARE_INTERVAL_S if is_for_log else SHARE_INTERVAL_S
+        is_reserved = any(i.links[0].is_own_replica or is_desk(i.links[0].peer) for i in items)
+        return REGION_SHARE_INTERVAL_S if is_reserved else SHARE_INTERVAL_S
 
     def _take_backfill_share(self, now: float) -> Transmission | None:
         interval_s = self._get_share_interval_s()

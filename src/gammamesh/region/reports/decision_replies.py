@@ -18,6 +18,7 @@ MAX_REPLY_BYTES, MAX_SHARE_BYTES = 600, 200
 MIN_SHARE_FRACTION, MAX_LOAD_FRACTION = 0.2, 0.95
 """Of a follower's radio. Two such shares exceed a busy region's rate of decisions. A share is
 larger where the other traffic leaves room below that load."""
+MIN_LEADER_FRACTION = 0.04
 CROSSING_S = 5.0
 """A request this soon after the reply to another desk's equal one has crossed that reply."""
 
@@ -28,7 +29,7 @@ def _get_start(request: DecisionRequest) -> tuple[int, bool]:
 
 
 class DecisionReplier:
-    """One decision or the last few are urgent. A backlog gets a follower's share, or idle air time.
+    """One decision or the last few are urgent. A backlog gets each replica's spare air time.
 
     Its replies go to all `desks` at once, because they usually have an outage in common.
     """
@@ -64,9 +65,9 @@ class DecisionReplier:
             self._waiting[peer] = request
 
     def poll(self, is_leader: bool, now: float) -> float:
-        """The leader has no share, because its frames would delay the log."""
+        """The leader uses idle air time and a small share, because its frames delay the log."""
         radio = self._radio
-        while self._waiting and (is_leader or now >= self._share_at):
+        while self._waiting and now >= self._share_at:
             peer, request = next(iter(self._waiting.items()))
             others = [desk for desk in self._desks if desk != peer and radio.has_session(desk)]
             self._shared = dict.fromkeys(others, (_get_start(request), now))
@@ -75,21 +76,18 @@ class DecisionReplier:
                 for desk, item in self._waiting.items()
                 if desk != peer and _get_start(item) != _get_start(request)
             }
-            if is_leader:
-                self._send_reply([peer, *others], request, MAX_SHARE_BYTES, Priority.BACKFILL, now)
-            else:
-                size = self._send_reply(
-                    [peer, *others], request, MAX_SHARE_BYTES, Priority.FRESH, now
-                )
-                self._schedule_share(peer, size, now)
+            priority = Priority.BACKFILL if is_leader else Priority.FRESH
+            size = self._send_reply([peer, *others], request, MAX_SHARE_BYTES, priority, now)
+            min_fraction = MIN_LEADER_FRACTION if is_leader else MIN_SHARE_FRACTION
+            self._schedule_share(peer, size, min_fraction, now)
         return self._share_at if self._waiting else math.inf
 
-    def _schedule_share(self, peer: int, size: int, now: float) -> None:
+    def _schedule_share(self, peer: int, size: int, min_fraction: float, now: float) -> None:
         """Set when the share after one of `size` bytes is due."""
         radio, (marked_at, marked_bytes) = self._radio, self._load_mark
         sent_bytes = radio.get_sent_bytes(peer)
         load_fraction = max(sent_bytes - marked_bytes, 0) / (now - marked_at) / radio.bytes_per_s
-        fraction = max(MAX_LOAD_FRACTION - load_fraction, MIN_SHARE_FRACTION)
+        fraction = max(MAX_LOAD_FRACTION - load_fraction, min_fraction)
         self._share_at = now + size / (fraction * radio.bytes_per_s)
         self._load_mark = now, sent_bytes + size
 

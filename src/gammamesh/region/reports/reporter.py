@@ -64,6 +64,7 @@ from gammamesh.protocol.link.port import MAX_MESSAGE_BYTES, Priority, Radio
 from gammamesh.region.clock.log_clock import DeskTime
 from gammamesh.region.clock.timeline import TimeMapping
 from gammamesh.region.log.archive import has_expired_since, is_archived_since
+from gammamesh.region.log.entries import opens_incident
 from gammamesh.region.log.store import RegionStore
 from gammamesh.region.reports.commit_tags import CommitTagger
 from gammamesh.region.reports.decision_replies import DecisionReplier
@@ -195,11 +196,6 @@ def summarize_health(health: RegionHealth) -> RegionHealth:
     )
 
 
-def _opens_incident(decision: Decision, previous: Decision | None) -> bool:
-    incidents = {source.incident for source in previous.sources} if previous else set()
-    return any(source.incident not in incidents for source in decision.sources)
-
-
 def _is_health_due(
     session: DeskSession, health: RegionHealth, is_saturated: bool, now: float
 ) -> bool:
@@ -307,7 +303,7 @@ class DeskReporter:
         """
         self._proposed_sequence = decision.sequence
         self._proposals.append(_Proposal(decision, data))
-        if self._sessions and _opens_incident(decision, self._view.last_decision):
+        if self._sessions and opens_incident(decision, self._view.last_decision):
             self._radio.pause_bulk(next(iter(self._sessions)), now + ALARM_COMMIT_S)
 
     def select_listeners(self, message: bytes) -> list[int]:
@@ -331,7 +327,7 @@ class DeskReporter:
         is_urgent = (
             previous is None
             or decision.verdict is not previous.verdict
-            or _opens_incident(decision, previous)
+            or opens_incident(decision, previous)
         )
         if view.is_leader or (
             view.is_caught_up and (is_elected or (is_urgent and not view.is_halo_sender(now)))
@@ -578,7 +574,9 @@ class DeskReporter:
                     blocks,
                     has_expired_since(self._store, request.first_s),
                 )
-                self._send_reliably([peer], reply, Priority.REPAIR, now)
+                # Only a follower gives it a share of a full radio, since that delays an entry.
+                priority = Priority.REPAIR if self._is_elected else Priority.BACKFILL
+                self._send_reliably([peer], reply, priority, now)
 
     def _encode_page(self, request: ReadingRequest) -> tuple[bytes, ...]:
         slots, last_s = set(request.slots), request.first_s + request.second_count - 1
