@@ -6,7 +6,6 @@ import zipfile
 from datetime import datetime
 
 import pytest
-from msgspec.structs import replace
 
 from gammamesh.planning.deployment.plan_files import read_desk_plan
 from gammamesh.runtime.files import write_json
@@ -14,35 +13,9 @@ from gammamesh.simulator.control import ControlDirectory
 from gammamesh.simulator.processes import ClusterFile, build_process_record
 from tests.compatibility.release import extract_release
 from tests.desk.conftest import create_desk, isolated_pair  # noqa: F401
-from tests.desk.scripted_desk import build_decision, build_source, wait_until
+from tests.desk.scripted_desk import wait_until
 from tests.desk.test_exercise import run_desk
-
-ALARM = build_decision(0, 1, build_source("0-1"))
-
-
-def read_cap_status(desk):
-    wait_until(lambda: desk.desk.outbox.notifications)
-    response = desk.http.get("/api/incidents/0-1/cap").raise_for_status()
-    return re.search(r"<status>(\w+)<", response.text)[1]
-
-
-def start_exercise(desk, **options):
-    desk.options.update(options)
-    desk.restart()
-    desk.publish(ALARM)
-    if read_cap_status(desk) != "Exercise":
-        pytest.fail(f"{options} start no exercise")
-
-
-@pytest.mark.xfail(raises=AssertionError, reason="the announcer ignores the `drill` record")
-def test_a_closed_drill_is_an_exercise_at_a_desk_that_missed_it(isolated_pair):  # noqa: F811
-    first, second = isolated_pair.desks
-    start_exercise(first, is_drill=True)
-    first.post_action("/api/incidents/0-1/disposition", disposition="false")
-    wait_until(lambda: "drill.0-1" in first.desk.log.by_id)
-    isolated_pair.exchange_records()
-    second.publish(ALARM)
-    assert read_cap_status(second) == "Exercise"
+from tests.desk.test_exercise_status import read_cap_status, start_exercise
 
 
 @pytest.mark.xfail(raises=AssertionError, reason="a drill ends without a question")
@@ -52,24 +25,6 @@ def test_an_open_incident_of_a_drill_stays_an_exercise(isolated_pair):  # noqa: 
     desk.options["is_drill"] = False
     desk.restart()
     desk.post_action("/api/incidents/0-1/disposition", disposition="threat")
-    wait_until(lambda: len(desk.desk.outbox.notifications) > 1)
-    assert read_cap_status(desk) == "Exercise"
-
-
-@pytest.mark.xfail(raises=AssertionError, reason="any estimate after the revision counts as real")
-def test_an_estimate_from_simulated_detectors_keeps_an_exercise(isolated_pair):  # noqa: F811
-    desk = isolated_pair.desks[0]
-    start_exercise(desk, has_simulated_detectors=True)
-    layouts = tuple(
-        replace(item, detectors=tuple(replace(spec, is_simulated=True) for spec in item.detectors))
-        for item in desk.plan.layouts
-    )
-    desk.plan, desk.options["has_simulated_detectors"] = replace(desk.plan, layouts=layouts), False
-    desk.restart()
-    wait_until(lambda: desk.desk.log.by_kind["simulation_end"])
-    time_s = int(desk.clock.read_site_time()) + 2
-    source = build_source("0-1", last_s=time_s, strength_cps=30.0, strength_low_cps=25.0)
-    desk.publish(build_decision(0, 2, source, time_s=time_s))
     wait_until(lambda: len(desk.desk.outbox.notifications) > 1)
     assert read_cap_status(desk) == "Exercise"
 

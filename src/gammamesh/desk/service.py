@@ -166,6 +166,7 @@ class Desk:
             self.outbox,
             clock,
             lambda region: self.statuses.evidence_times_s.get(region, 0),
+            self.mirror.is_cited_simulated,
         )
         self.link, wake_link = create_link(self.mirror)
         self._wake_link = wake_link

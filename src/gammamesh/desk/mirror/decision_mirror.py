@@ -68,6 +68,10 @@ class Mirror:
         self._clock = clock
         self._handle_histories = handle_histories
         regions = range(len(geography.layouts))
+        self._simulated_slots = [
+            {slot for slot, spec in enumerate(layout.detectors) if spec.is_simulated}
+            for layout in geography.layouts
+        ]
         self.position = create_cursor(len(regions))
         self.sequences = self.position.sequences
         self.previous_position = store.published.initial
@@ -127,6 +131,26 @@ class Mirror:
 
     def read_decision(self, region: int, sequence: int) -> Decision:
         return self._read_received_decision(region, sequence).decision
+
+    def is_cited_simulated(self, history: RegionIncidentHistory) -> bool:
+        """Return whether the last estimate of `history` is known to cite only simulated slots."""
+        region, sequence = history.region, history.last_sequence
+        if not (simulated_slots := self._simulated_slots[region]):
+            return False
+        if sequence <= self.sequences[region]:
+            decision = self.read_decision(region, sequence)
+        elif (preview := self.previews.get(region)) is not None:
+            decision = preview.received.decision
+        else:
+            return False
+        ids = [source.incident for source in decision.sources]
+        if history.source.incident not in ids:
+            return False
+        cited = (
+            decision.citations[ids.index(history.source.incident)] if decision.citations else None
+        )
+        slots = {batch.slot for batch in (cited or decision).batches}
+        return bool(slots) and slots <= simulated_slots
 
     def _read_received_decision(self, region: int, sequence: int) -> ReceivedDecision:
         if (pending := self._pending_by_key.get((region, sequence))) is not None:

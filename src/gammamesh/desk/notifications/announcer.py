@@ -8,17 +8,24 @@ from collections.abc import Callable, Iterable
 from gammamesh.desk.incidents.operator_log import OperatorLog
 from gammamesh.desk.incidents.projection import Entry, IncidentProjection
 from gammamesh.desk.incidents.supervisor import IncidentSupervisor
+from gammamesh.desk.incidents.transitions import Response
 from gammamesh.desk.notifications.deferral import (
     DeferralStatus,
     find_deferral_reason,
     may_be_outdated,
 )
 from gammamesh.desk.notifications.outbox import Announcement, Outbox
-from gammamesh.desk.notifications.report_marks import has_mark, record_marks
+from gammamesh.desk.notifications.report_marks import (
+    has_mark,
+    has_real_mark,
+    record_marks,
+    record_real_marks,
+)
 from gammamesh.desk.notifications.simulation import (
     has_only_simulated_evidence,
     record_simulation_end,
 )
+from gammamesh.desk.types.histories import RegionIncidentHistory
 from gammamesh.desk.types.records import Record
 from gammamesh.desk.types.revisions import REGION_HANDOVER_S
 from gammamesh.runtime.clock import SiteClock
@@ -32,7 +39,10 @@ BATCH_SIZE = 16
 
 
 class Announcer:
-    """`get_evidence_time_s` returns the site time of a region's newest known reading."""
+    """`get_evidence_time_s` returns the site time of a region's newest known reading.
+
+    `is_cited_simulated` returns whether a history's estimate cites only simulated detectors.
+    """
 
     def __init__(
         self,
@@ -42,6 +52,7 @@ class Announcer:
         outbox: Outbox,
         clock: SiteClock,
         get_evidence_time_s: Callable[[int], float],
+        is_cited_simulated: Callable[[RegionIncidentHistory], bool] = lambda history: False,
     ) -> None:
         self._projection = projection
         self._supervisor = supervisor
@@ -49,6 +60,7 @@ class Announcer:
         self._outbox = outbox
         self._clock = clock
         self._get_evidence_time_s = get_evidence_time_s
+        self._is_cited_simulated = is_cited_simulated
         self._unannounced_ids = supervisor.unannounced_ids
         self._simulated_ids: set[str] = set()
         notifications = () if outbox.is_simulated else outbox.notifications.values()
@@ -94,10 +106,9 @@ class Announcer:
         if (entry := self._projection.entries.get(incident_id)) is None:
             self._unannounced_ids.discard(incident_id)
             return None
-        was_simulated = self._was_simulated(entry)
-        if was_simulated and entry.evidence.is_active:
+        if entry.evidence.is_active and self._was_simulated(entry):
             self._simulated_ids.add(incident_id)  # It can become real without a decision.
-        announcement = self._outbox.prepare_announcement(entry, was_simulated)
+        announcement = self._outbox.prepare_announcement(entry, self.is_exercise(incident_id))
         status = self._build_status(entry, announcement)
         if find_deferral_reason(status) is not None:
             return None
@@ -112,14 +123,20 @@ class Announcer:
                 self._unannounced_ids.add(entry.incident.incident)
 
     def is_exercise(self, incident_id: str) -> bool:
-        """`incident_id` is a survivor's."""
-        was_simulated = self._was_simulated(self._projection.entries[incident_id])
-        return self._outbox.is_exercise(incident_id, was_simulated)
+        """Return whether the next notification of the survivor `incident_id` is an exercise.
+
+        A drill's readings are real, so an incident that it leaves uncleared may be too.
+        """
+        entry = self._projection.entries[incident_id]
+        is_over = entry.incident.state == "closed" or entry.assessment.response is Response.CLEARED
+        return self._outbox.is_exercise or (
+            self.was_exercise(entry) and (is_over or self._was_simulated(entry))
+        )
 
     def was_exercise(self, entry: Entry) -> bool:
-        """Unlike `is_exercise`, this is False for an earlier real incident during a drill."""
+        """Return whether it is of a drill or a simulation, and no desk has announced it as real."""
         ids = entry.incident.incident, *entry.incident.merged_incidents
-        return not any(map(self._outbox.is_announced_as_real, ids)) and (
+        return not (self._is_announced_as_real(ids[0]) or has_real_mark(self._log, ids)) and (
             self._outbox.is_simulated
             or has_mark(self._log, "drill", ids)
             or self._was_simulated(entry)
@@ -133,12 +150,14 @@ class Announcer:
             newest = list(itertools.islice(reversed(notifications.values()), new_count))
             count += new_count
             await self._log.merge(record_marks(newest, self._log))
+            await self._log.merge(list(record_real_marks(self._log, self._is_announced_as_real)))
             await changed.wait_for_change(revision, RENEWAL_CHECK_INTERVAL_S)
 
     def may_queued_all_clear_be_outdated(self, incident_id: str) -> bool:
         if (entry := self._projection.find_entry(incident_id)) is None:
             return False
-        announcement = self._outbox.prepare_announcement(entry, self._was_simulated(entry))
+        is_exercise = self.is_exercise(entry.incident.incident)
+        announcement = self._outbox.prepare_announcement(entry, is_exercise)
         return may_be_outdated(self._build_status(entry, announcement), is_queued=True)
 
     def _handle_records(self, records: list[Record]) -> None:
@@ -146,8 +165,17 @@ class Announcer:
             if record.kind == "late_all_clear" and record.desk != self._log.desk_index:
                 self.request_repeats(record.covers or ())
 
+    def _is_announced_as_real(self, incident_id: str) -> bool:
+        """Return whether this desk has announced any id of that incident as real."""
+        entry = self._projection.find_entry(incident_id)
+        ids = (entry.incident.incident, *entry.incident.merged_incidents) if entry else ()
+        return any(map(self._outbox.is_announced_as_real, ids))
+
     def _was_simulated(self, entry: Entry) -> bool:
-        return has_only_simulated_evidence(entry, self._log, self._clock, self._get_evidence_time_s)
+        return not self._is_announced_as_real(entry.incident.incident) and (
+            all(map(self._is_cited_simulated, entry.evidence.histories))
+            or has_only_simulated_evidence(entry, self._log, self._clock, self._get_evidence_time_s)
+        )
 
     def _build_status(self, entry: Entry, announcement: Announcement) -> DeferralStatus:
         incident, supervisor = entry.incident, self._supervisor

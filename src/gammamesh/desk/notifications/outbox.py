@@ -97,7 +97,7 @@ class Outbox:
         self._deployment_id = deployment_id
         self.is_simulated = is_simulated
         self._desk_index = desk_index
-        self._is_exercise = is_exercise
+        self.is_exercise = is_exercise
         self._clock = clock
         self._started_at = time.time()
         self._by_incident: defaultdict[str, list[Notification]] = defaultdict(list)
@@ -193,16 +193,10 @@ class Outbox:
             return payload
         return msgspec.structs.replace(payload, text=f"{payload.text} {url}", patrol_url=url)
 
-    def is_exercise(self, incident_id: str, was_simulated: bool) -> bool:
-        """On a real site, an incident that has been announced as real stays so."""
-        return self._is_exercise or (was_simulated and not self.is_announced_as_real(incident_id))
-
     def is_announced_as_real(self, incident_id: str) -> bool:
         return bool(self._list_history(incident_id, is_exercise=False))
 
-    def prepare_announcement(self, entry: Entry, was_simulated: bool) -> Announcement:
-        """`was_simulated`: all evidence of `entry` is from before the site became real."""
-        is_exercise = self.is_exercise(entry.incident.incident, was_simulated)
+    def prepare_announcement(self, entry: Entry, is_exercise: bool) -> Announcement:
         announcement = _build_announcement(entry, self._clock, is_exercise)
         history = self._list_history(entry.incident.incident, is_exercise)
         return announcement._replace(alarm_id=_select_alarm_id(announcement, history))

@@ -1,11 +1,13 @@
 """Turns the facts that only a desk's notifications hold into records, which every desk gets."""
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 
 from gammamesh.desk.incidents.operator_log import OperatorLog
 from gammamesh.desk.notifications.outbox import EXERCISE_PREFIX
 from gammamesh.desk.types.notification import Notification
 from gammamesh.desk.types.records import SYSTEM_OPERATOR, Record, RecordKind
+
+REAL_MARK_PREFIX = "drill.real."
 
 
 def record_marks(notifications: Iterable[Notification], log: OperatorLog) -> Iterator[Record]:
@@ -20,6 +22,20 @@ def record_marks(notifications: Iterable[Notification], log: OperatorLog) -> Ite
         if not has_mark(log, kind, [incident_id]):
             record_id = f"{kind}.{incident_id}"
             yield log.build_record(kind, "", SYSTEM_OPERATOR, record_id, covers=(incident_id,))
+
+
+def record_real_marks(
+    log: OperatorLog, is_announced_as_real: Callable[[str], bool]
+) -> Iterator[Record]:
+    """Yield a second `drill` record for each incident of a drill that was announced as real too."""
+    for incident_id in {key: None for item in log.by_kind["drill"] for key in item.covers or ()}:
+        if not has_real_mark(log, [incident_id]) and is_announced_as_real(incident_id):
+            record_id = REAL_MARK_PREFIX + incident_id
+            yield log.build_record("drill", "", SYSTEM_OPERATOR, record_id, covers=(incident_id,))
+
+
+def has_real_mark(log: OperatorLog, incident_ids: Iterable[str]) -> bool:
+    return any(REAL_MARK_PREFIX + incident_id in log.by_id for incident_id in incident_ids)
 
 
 def has_mark(log: OperatorLog, kind: RecordKind, incident_ids: Iterable[str]) -> bool:
