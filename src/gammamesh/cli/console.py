@@ -49,7 +49,7 @@ def run_command(
         options = DeskOptions(
             deployment_id=plan.deployment_id,
             credentials=load_credentials(directory),
-            is_drill=True,
+            has_simulated_detectors=True,
             outlines=read_outlines(outline_path, geography) if outline_path else [],
         )
         listener = open_listener("127.0.0.1", port)
@@ -58,7 +58,7 @@ def run_command(
         end_s = find_resume_time(
             [directory / name for name in desk_plan.node_names[0]], cluster.clock
         )
-        clock = SiteClock(1.0, end_s, time.time())
+        clock = SiteClock(1.0, end_s, time.time(), cluster.clock)
         typer.echo(f"Console: {listener.url}/#token={options.credentials.operator_token}")
         with closing(NodeFiles(plan, [directory])) as files:
             try:

@@ -145,6 +145,7 @@ class Cluster:
     def launch(self) -> Iterator[None]:
         """Start every process, then the site clock, and write cluster.json."""
         (self._directory / "cluster.json").unlink(missing_ok=True)
+        previous_clock = self._control.read_clock()
         self._control.reset()
         for name in self._desk_names:
             (self._directory / name / CONTACT_FILE_NAME).unlink(missing_ok=True)
@@ -153,7 +154,7 @@ class Cluster:
             self.processes.start_processes(list(self.records.values()))
             while self._control.list_markers("ready") < set(self.records):
                 self._check_start()
-            self.clock = SiteClock(self._options.speed, self.start_s, time.time())
+            self.clock = SiteClock(self._options.speed, self.start_s, time.time(), previous_clock)
             self._control.write_clock(self.clock)
             for name in self._desk_names:
                 while not (self._directory / name / CONTACT_FILE_NAME).exists():
