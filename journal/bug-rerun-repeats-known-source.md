@@ -8,6 +8,8 @@
 | Each election of one replica repeated a closed `past_source` alarm. | That follower's rerun found the stay after the log had ended it, and kept it as an unnamed suspect. As the leader it continued the ended id. | An ended track that shows only the stay of an ended incident joins it without a listing. A rerun's source that began as a detached track is matched by its trail. |
 | A source that had just left was listed for one second, so two regions never merged their ids. | Only a source whose readings were over 30 s old stayed listed for 12 s. | So does any that had left when it was found. |
 
-**Still open.** The first part of the walk is listed as a past source until the backfill reaches the rest. In 1 of 4 live runs, on busy cores, that took 102 s.
+The first part of the walk was then still listed as a past source until the backfill reached the rest, for 102 s in 1 of 4 live runs. The rerun runs on through the
+seconds that have not arrived, loses the source there, and calls it complete. Such a source now waits while a listed passage of about its strength could have come from it through
+untested seconds. **Cost.** A second source that fits all of that alarms when the backfill has filled those seconds, or after 3 minutes.
 
 **Tests.** `tests/engine/test_repeated_past_sources.py`, and `false-clear` seed 2001136 for the third row.

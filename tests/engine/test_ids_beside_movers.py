@@ -74,3 +74,24 @@ def test_the_refit_of_a_new_faint_source_does_not_jump_to_a_distant_patient():
     """A source of 3.5 cps is found at 2,451 s, while two patients walk 190 m from it."""
     scenario = compose_scenario("working-port", SiteLayout.GRID, 6_871_002)
     assert measure_excursion_m(scenario, (766, 543)) < 60
+
+
+@pytest.mark.parametrize(("speed_m_s", "delay_s"), [(1.5, 0), (3, 10), (6, 20), (6, 45)])
+def test_a_vehicle_that_enters_where_another_has_left_gets_its_own_id(speed_m_s, delay_s):
+    site, duration_s = build_site(0, 240), int(135 / speed_m_s)
+    add_passing_source(site, (200, 130), (speed_m_s, 0), 25, START_S + 20, duration_s)
+    entry_s = START_S + 20 + duration_s + delay_s
+    add_passing_source(site, (335, 135), (-speed_m_s, 0), 25, entry_s, duration_s)
+    assert not list_shared_ids(
+        site, lambda s: s.last_s < entry_s, lambda s: s.last_s > entry_s and s.x_m < 250
+    )
+
+
+@pytest.mark.parametrize(("point", "delay_s"), [((125, 135), 55), ((190, 190), 45)])
+def test_a_source_that_appears_off_the_course_of_a_vanished_one_gets_its_own_id(point, delay_s):
+    site = build_site(0, 240)
+    add_passing_source(site, (20, 130), (3, 0), 28, CHANGE_S - 43, 43)
+    site.add_source(point, 30, CHANGE_S + delay_s)
+    assert not list_shared_ids(
+        site, lambda s: s.last_s < CHANGE_S, lambda s: s.last_s > CHANGE_S + delay_s
+    )

@@ -2,8 +2,10 @@
 
 import math
 
+import numpy as np
 import pytest
 
+from gammamesh.model.reading import NO_READING
 from tests.engine.builders.backfill import add_passing_source, replay_with_outage
 from tests.engine.synthetic import START_S, SyntheticSite, build_layout, list_incidents
 
@@ -25,9 +27,9 @@ def test_a_backfill_of_a_walking_source_leaves_no_ghost(seed):
     assert source.strength_cps == pytest.approx(150, rel=0.2)
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="journal/bug-rerun-repeats-known-source.md")
-def test_a_backfill_of_a_walking_source_opens_no_second_incident():
-    assert len(list_incidents(replay_walk(0))) == 1
+@pytest.mark.parametrize("seed", [0, 5])
+def test_a_backfill_of_a_walking_source_opens_no_second_incident(seed):
+    assert len(list_incidents(replay_walk(seed))) == 1
 
 
 @pytest.mark.parametrize("duration_s", [15, 40])
@@ -57,3 +59,22 @@ def test_a_follower_does_not_list_a_past_source_again_after_a_failover(seed, dur
     follower.add_counts(failover_s, counts[failover_s:])
     assert any(decision.sources for decision in log) and not log[-1].sources
     assert not any(decision.sources for decision in follower.advance(site.end_s - 1))
+
+
+def test_a_past_alarm_cites_the_readings_that_arrived_after_its_rerun():
+    """A follower finds the source, gets three more readings, and is elected."""
+    site, point = SyntheticSite(330, 0, build_layout(5)), (95.0, 95.0)
+    outage_s = range(START_S + 70, START_S + 150)
+    site.add_source(point, 20, outage_s.start + 24, outage_s.stop - 10)
+    counts, slot = site.draw_counts(), int(np.hypot(*(site.points - point).T).argmin())
+    monitor, backlog = site.create_monitor(counts), counts[outage_s].copy()
+    backlog[26:29, slot] = NO_READING
+    for time_s in range(START_S, site.end_s - 1):
+        if time_s not in outage_s:
+            monitor.add_counts(time_s, counts[time_s : time_s + 1])
+        if time_s == outage_s.stop + 20:
+            monitor.add_counts(outage_s.start, backlog)
+        monitor.advance_as_follower(time_s)
+    monitor.add_counts(outage_s.start, counts[outage_s.start :])
+    (alarm,) = monitor.advance(site.end_s - 1)
+    assert sum(batch.slot == slot for batch in alarm.batches) == 1

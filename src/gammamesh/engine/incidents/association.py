@@ -8,7 +8,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from gammamesh.engine.arrays import NEVER_S
+from gammamesh.engine.arrays import NEVER_S, Point
 from gammamesh.engine.background.changes import Change
 from gammamesh.engine.background.smoother import REFERENCE
 from gammamesh.engine.detection.classifier import PEAK_REACH
@@ -215,6 +215,12 @@ def measure_mismatch(geometry: Geometry, track: Track, source: Source, is_confir
     elif source.is_moving or track.state is TrackState.MOVING:
         limit_m += spacing_m
     return math.dist(point, (source.x_m, source.y_m)) / limit_m
+
+
+def is_beyond_site(geometry: Geometry, point: Point) -> bool:
+    """Return whether `point` is outside the bounds, and in no neighbor's area."""
+    slot = np.where(geometry.active, geometry.compute_distances_m(point), np.inf).argmin()
+    return bool(geometry.own[slot]) and geometry.get_distance_outside_m(point) > 0
 
 
 def is_located(geometry: Geometry, track: Track, source: Source) -> bool:

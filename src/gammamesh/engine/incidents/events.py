@@ -403,6 +403,8 @@ class Incidents:
             return False
         if incident.state is State.SUSPECT:
             is_delayed = track.is_doubtful and time_s < track.found_s + CONFIRMATION_DELAY_S
+            if time_s < incident.since_s + MAX_UNTRACKED_S:
+                is_delayed = is_delayed or self._registry.may_precede_mover(incident)
             return not is_delayed and self._ownership.should_open(track)
         if track.state is TrackState.ENDED or self._tracker.is_fading(track):
             return False
@@ -446,9 +448,10 @@ class Incidents:
 
     def _has_slipped(self, incident: Incident) -> bool:
         reference = self._references.get(incident)
-        if reference is None or incident.state is not State.OPEN:
+        if incident.state is not State.OPEN:
             return False
-        return self._registry.has_slipped(incident, reference)
+        has_slipped = reference is not None and self._registry.has_slipped(incident, reference)
+        return has_slipped or self._registry.has_reentered(incident)
 
     def _is_separate(self, track: Track, report: Source) -> bool:
         is_own = track.citation is not None and self._ownership.should_open(track)

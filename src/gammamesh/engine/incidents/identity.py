@@ -7,6 +7,7 @@ import numpy as np
 
 from gammamesh.engine.arrays import NEVER_S, Floats, Span
 from gammamesh.engine.background.history import Fit
+from gammamesh.engine.detection.classifier import PEAK_REACH
 from gammamesh.engine.detection.fit import Estimate, predict_excess
 from gammamesh.engine.geometry import Geometry
 from gammamesh.engine.incidents import association
@@ -32,13 +33,14 @@ from gammamesh.engine.parameters import PARAMETERS
 from gammamesh.engine.scene.path import Path
 from gammamesh.engine.state.structures import EngineState
 from gammamesh.engine.tracking.continuation import (
+    MIN_SPEED_M_S,
     compute_continuation_nats,
     estimate_speed,
     get_required_nats,
 )
 from gammamesh.engine.tracking.course import Course
 from gammamesh.engine.tracking.track import Track, TrackState
-from gammamesh.engine.tracking.tracker import FRINGE_SHARE, Tracker
+from gammamesh.engine.tracking.tracker import FRINGE_SHARE, Tracker, is_late
 from gammamesh.model.decision import Acceptance, Source
 
 MIN_VISIBLE_CPS = 0.2
@@ -172,6 +174,28 @@ class IncidentRegistry:
                 return incident
         return None
 
+    def may_precede_mover(self, suspect: Incident) -> bool:
+        """Return whether a backfill may yet join the past track of `suspect` to a listed passage.
+
+        That source could have come from there with its strength, through seconds still untested.
+        """
+        track, spacing_m = suspect.track, self._geometry.spacing_m
+        if not track or suspect.live_track or not is_late(track):
+            return False
+        for incident in self._state.incidents:
+            if not ((source := incident.moving_source) and incident.trail):
+                continue
+            _, first_s, point, _ = min(incident.trail, key=lambda segment: segment.last_s)
+            travel_m = (math.hypot(*source.velocity_m_s) + MIN_SPEED_M_S) * (first_s - track.last_s)
+            is_near = math.dist(point, track.estimate.point) < PEAK_REACH * spacing_m + travel_m
+            is_alike = abs(math.log(track.estimate.strength_cps / source.strength_cps)) < math.log(
+                association.MAX_BOUND_RATIO
+            )
+            span = track.last_s, first_s
+            if is_near and is_alike and self._tracker.is_untested(track.estimate.point, span):
+                return True
+        return False
+
     def yield_to_report(self, incident: Incident) -> None:
         """Merge the listed `incident` into the id under which a neighbor reports its source."""
         assert incident.report is not None
@@ -208,6 +232,27 @@ class IncidentRegistry:
         if record.is_moving or track.state is TrackState.MOVING:  # its path has tested the place
             return not association.is_same_source(0.0, *presences)
         return math.dist(point, (record.x_m, record.y_m)) > association.MAX_MATCH_REACH * spacing_m
+
+    def has_reentered(self, incident: Incident) -> bool:
+        """Return whether the track of `incident` drives into the site, which its source has left.
+
+        Beyond the detectors, no counts tell a turn from one vehicle that enters as another leaves.
+        """
+        track, record, geometry = incident.live_track, incident.record, self._geometry
+        if not (track and track.citation and record and record.is_moving):
+            return False
+        (x_m, y_m), (x_m_s, y_m_s) = track.estimate.point, track.velocity_m_s
+        measure_outside_m = geometry.get_distance_outside_m
+        is_entering = (
+            measure_outside_m((x_m + x_m_s, y_m + y_m_s)) < measure_outside_m((x_m, y_m)) < 0
+        )
+        if not (is_entering and association.is_beyond_site(geometry, (record.x_m, record.y_m))):
+            return False
+        return any(
+            measure_outside_m(segment.point) < -BORDER_REACH * geometry.spacing_m
+            for segment in incident.trail
+            if segment.first_s < record.first_s
+        )
 
     def replace_incident(self, incident: Incident) -> None:
         """End `incident`, and list its track as a new source."""

@@ -20,10 +20,12 @@ from gammamesh.engine.detection.hypotheses import IMPOSSIBLE
 from gammamesh.engine.detection.motion import MANEUVERS_PER_S
 from gammamesh.engine.geometry import Geometry
 from gammamesh.engine.incidents.association import (
+    BORDER_REACH,
     LATE_S,
     MAX_UNTRACKED_S,
     ONSET_ERROR_S,
     SETTLING_S,
+    is_beyond_site,
 )
 from gammamesh.engine.incidents.lifecycle import Incident, State
 from gammamesh.engine.parameters import PARAMETERS
@@ -53,6 +55,9 @@ UNSEEN_MOTION_SHARE = 0.1
 
 SHIELDED_SHARE = 0.1
 """[tuned] Of the passages: those that are hidden from the detectors beside them."""
+
+MIN_SHIELDED_TRAVEL = 1 / 3
+"""[tuned] Of the time for which a source was hidden: the least for which it moved."""
 
 ALARM_NATS = 35.0
 """[tuned] A passage that is expected to give this much is found half of the time."""
@@ -116,13 +121,16 @@ def compute_continuation_nats(
         return IMPOSSIBLE
     if incident.report:  # its owner still lists it, and publishes no update while it rests
         elapsed_s = min(elapsed_s, LATE_S)
-    density = _compute_density(geometry, last, first, elapsed_s + ONSET_ERROR_S, speed_m_s)
+    if _has_left_site(geometry, last, elapsed_s):
+        return IMPOSSIBLE
+    unseen_share = _compute_unseen_share(geometry, state, last, first)
+    free, shielded = _compute_densities(geometry, last, first, elapsed_s + ONSET_ERROR_S, speed_m_s)
+    density = max(unseen_share * free, SHIELDED_SHARE * shielded)
     density *= RETURN_SHARE / (elapsed_s + RETURN_S) * geometry.spacing_m**2 / NEW_SOURCES_PER_S
     if not incident.moving_source:
         density *= UNSEEN_MOTION_SHARE
     error = math.log(first.strength_cps / last.strength_cps) / LOG_STRENGTH_SD
     density *= LOG_STRENGTH_RANGE / (LOG_STRENGTH_SD * math.sqrt(math.tau))
-    density *= _compute_unseen_share(geometry, state, last, first)
     return math.log(density) - error**2 / 2 if density > 0 else IMPOSSIBLE
 
 
@@ -187,13 +195,25 @@ def _get_first_sighting(track: Track, earliest_s: float) -> Sighting:
     return Sighting(point, estimate.radius_m, time_s, strength_cps, track.velocity_m_s)
 
 
-def _compute_density(
+def _has_left_site(geometry: Geometry, last: Sighting, elapsed_s: float) -> bool:
+    """Return whether `last` was at the site's edge, on a course that crosses it in `elapsed_s`."""
+    if last.velocity_m_s is None:
+        return False
+    x_m, y_m = np.add(last.point, np.multiply(last.velocity_m_s, elapsed_s)).tolist()
+    outside_m = geometry.get_distance_outside_m(last.point)
+    is_outward = geometry.get_distance_outside_m((x_m, y_m)) > outside_m
+    is_at_edge = outside_m > -BORDER_REACH * geometry.spacing_m
+    return is_at_edge and is_outward and is_beyond_site(geometry, (x_m, y_m))
+
+
+def _compute_densities(
     geometry: Geometry, last: Sighting, first: Sighting, elapsed_s: float, speed_m_s: float
-) -> float:
+) -> tuple[float, float]:
     """Return the density per square metre of the position of `first`, `elapsed_s` after `last`.
 
     Until its first maneuver a source keeps a velocity that either sighting has. If the other has
-    none, it may have started or stopped at any time.
+    none, it may have started or stopped at any time. The second density is that of a source that
+    was shielded meanwhile: it has made no turn, and has driven out of its shielding.
     """
     offset_m = np.subtract(first.point, last.point)
     variance_m2 = (last.radius_m**2 + first.radius_m**2 + geometry.spacing_m**2) / RADIUS_SQUARES
@@ -206,13 +226,19 @@ def _compute_density(
     density = compute_normal(offset_m, np.array(MANEUVER_ERROR * speed_m_s * elapsed_s))
     velocities_m_s = [item.velocity_m_s for item in (last, first) if item.velocity_m_s]
     if not velocities_m_s:
-        return density
+        return density, 0.0
+
+    def compute_straight(shortest_s: float) -> float:
+        times_s = np.linspace(shortest_s, elapsed_s, SAMPLE_COUNT)
+        travels_m = np.outer(times_s, np.mean(velocities_m_s, axis=0))
+        return compute_normal(offset_m - travels_m, COURSE_ERROR * speed_m_s * times_s)
+
     shortest_s = max(elapsed_s - 2 * ONSET_ERROR_S, 0) * (len(velocities_m_s) > 1)
-    times_s = np.linspace(shortest_s, elapsed_s, SAMPLE_COUNT)
-    travels_m = np.outer(times_s, np.mean(velocities_m_s, axis=0))
-    straight = compute_normal(offset_m - travels_m, COURSE_ERROR * speed_m_s * times_s)
     share = math.exp(-MANEUVERS_PER_S * elapsed_s)
-    return share * straight + (1 - share) * density
+    return (
+        share * compute_straight(shortest_s) + (1 - share) * density,
+        share * compute_straight(max(shortest_s, MIN_SHIELDED_TRAVEL * elapsed_s)),
+    )
 
 
 def _compute_unseen_share(
@@ -231,4 +257,4 @@ def _compute_unseen_share(
     responses = geometry.compute_responses(np.linspace(last.point, first.point, SAMPLE_COUNT))
     terms = np.sort(weights * last.strength_cps * first.strength_cps * responses**2)
     nats = float(terms[:, :-1].sum(axis=1).mean())
-    return max(NormalDist(nats, math.sqrt(2 * nats + 1)).cdf(ALARM_NATS), SHIELDED_SHARE)
+    return NormalDist(nats, math.sqrt(2 * nats + 1)).cdf(ALARM_NATS)

@@ -87,6 +87,8 @@ class TrackReviewer:
     def refine(self, track: Track, fit: Fit) -> None:
         if track.state is TrackState.MOVING:
             self._schedule(self._movers.get_interval_s(track))
+        if track.state is TrackState.ENDED and self._incidents.is_revisable(track):
+            self._tracker.include_late_readings(track, fit)
         if track.state is not TrackState.STANDING or self.is_foreign(track):
             return
         incidents, tracker = self._incidents, self._tracker

@@ -393,6 +393,28 @@ class Tracker:
             (citation.first_s, citation.last_s + 1), self._state.time_s
         )
 
+    def is_untested(self, point: Point, span: Span) -> bool:
+        """Return whether `span` lacks readings around `point`, or has some that await a rerun."""
+        if span[1] <= span[0]:
+            return False
+        is_unread = np.count_nonzero(self.compute_read_shares(point, *span) <= 1 / 2) > LATE_S
+        return is_unread or self._history.store.is_filling(span, self._state.time_s)
+
+    def include_late_readings(self, track: Track, fit: Fit) -> None:
+        """Estimate a past stay again, if readings of its cited seconds have arrived since."""
+        citation, known = track.citation, track.estimate
+        if citation is None or any(
+            c.passage is not None for c in track.list_changes(self._state.changes)
+        ):
+            return
+        span = citation.first_s, citation.last_s + 1
+        is_read = self._history.read_counts(*span)[:, citation.slots] >= 0
+        if (is_read & (citation.counts < 0)).any():
+            window = self._meter.measure_mean(track, fit, *span, span[0])
+            estimate = self._meter.locate_source(window, known.point, known.attenuation_per_m)
+            if estimate is not None and self.is_consistent(estimate, known):
+                self.set_estimate(track, estimate, window, known.point, *span)
+
     def is_in_view(self, track: Track) -> bool:
         """Return whether `track` stands, and the readings of the last page agree with that."""
         if track.state is not TrackState.STANDING or self.is_fading(track) or is_past(track):
