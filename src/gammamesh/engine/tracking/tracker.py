@@ -398,7 +398,7 @@ class Tracker:
         if span[1] <= span[0]:
             return False
         is_unread = np.count_nonzero(self.compute_read_shares(point, *span) <= 1 / 2) > LATE_S
-        return is_unread or self._history.store.is_filling(span, self._state.time_s)
+        return bool(is_unread) or self._history.store.is_filling(span, self._state.time_s)
 
     def include_late_readings(self, track: Track, fit: Fit) -> None:
         """Estimate a past stay again, if readings of its cited seconds have arrived since."""
