@@ -138,7 +138,9 @@ class MoverTracker:
         distances_m = np.hypot(*(path.locate(times_s) - track.estimate.point).T)
         left_s = int(times_s[distances_m < spacing_m / 2].max(initial=path.first_s))
         # The first fit of a slow source spans its drift, so only the time since then counts.
-        if distances_m[-1] < spacing_m or left_s < max(track.changed_s, track.found_s) + SETTLING_S:
+        # A faint source that is found later than MAX_PATH_S after its onset has stood meanwhile.
+        fitted_s = max(track.changed_s, min(track.found_s, track.first_s + MAX_PATH_S))
+        if distances_m[-1] < spacing_m or left_s < fitted_s + SETTLING_S:
             return False
         speed_m_s = path.build_course(end_s, path.first_s).get_speed_m_s() + MIN_SPEED_M_S
         travel_m = MAX_SLOWDOWN * speed_m_s * min(end_s - left_s, MAX_UNNOTICED_S)
