@@ -55,6 +55,13 @@ def test_a_slow_source_that_is_first_taken_to_stand_leaves_no_second_incident(se
     assert measure_overlap_s(site) < MAX_OVERLAP_S
 
 
+@pytest.mark.parametrize("seed", [5_501_029, 5_501_042, 5_501_046])
+def test_the_scene_takes_the_drift_of_a_new_source_for_no_second_one(seed):
+    site = SyntheticSite(150, seed, build_layout(8, seed=seed))
+    add_route(site, site.generator.uniform((-10, 90), (60, 160), (8, 2)), 60.0, 0.8)
+    assert measure_overlap_s(site) == 0
+
+
 def test_the_scene_adds_no_source_where_a_moving_one_has_passed():
     """Cargo passes (322, 30) at 1,896 s, within a minute of changes far from it."""
     scenario = compose_scenario("working-port", SiteLayout("grid"), 5_060_063)

@@ -48,6 +48,9 @@ MAX_DEPTH = 0.6
 MASKED_STEP_SHARE, MASKED_FAULT_NATS = 0.1, 5.0
 """[tuned] A source that adds this share of a fault's step at its slot adds this to its cost."""
 
+MIN_RETIMING_NATS = 0.3
+"""[spec] A change keeps its time unless another gains this much, because a move costs a fit."""
+
 JUMP_SD = 0.25
 """[tuned] How much the newest level may differ, relative to its jump, at another time."""
 
@@ -209,34 +212,40 @@ class Component(Struct, frozen=True, eq=False, kw_only=True, omit_defaults=True)
         outside_m = detectors.measure_outside_m(self.point)
         return POSITION_STEP_SHARE * max(detectors.spacing_m, outside_m)
 
-    def retime(self, posterior: Posterior) -> tuple[float, Self]:
-        """Return the log prior of the changes' times, marginalized, and the likeliest times.
+    def retime(self, posterior: Posterior) -> tuple[float, Self, float]:
+        """Return the marginalized log prior of the times, the likeliest times, and their gain.
 
-        Those are `self` if they are the present ones. Only one change moves, which keeps them in
-        order.
+        Those are `self` if they gain less than MIN_RETIMING_NATS, which the first result then
+        includes. Only one change moves, which keeps them in order.
         """
         axis, rates_cps = posterior.window.axis, posterior.linearization.rates_cps
         spans_s, _, _, basis, pairs, scales = axis.timings
         gram = basis @ posterior.gram @ basis.T
         scores = basis @ (posterior.scores @ rates_cps)
-        changes, nats = list(self.changes), 0.0
+        changes, nats, pending_nats = list(self.changes), 0.0, 0.0
         levels = [math.exp(log_level) for log_level in self.log_levels.tolist()]
         for index, (before, after) in enumerate(itertools.pairwise(levels)):
             present, jump = axis.find_timing(changes[index]), after - before
             is_free = index == len(changes) - 1 and (index == 0 or after > 0)
             priors = self.compute_timing_priors(posterior.window, index, posterior.scene)
-            best, sum_nats = score_timings(
+            best, sum_nats, gain_nats = score_timings(
                 gram, scores, pairs, scales, priors, present, jump, is_free * (JUMP_SD * jump) ** 2
             )
             if priors.item(present) <= IMPOSSIBLE or not math.isfinite(sum_nats):
-                return ABSENT, self
+                return ABSENT, self, 0.0
             nats += priors.item(present) + sum_nats
             # A time within a bin is from finer counts, and that bin has a variance to match.
-            is_open = changes[index][0] in axis.edge_set_s
-            if is_open and tuple(changes) == self.changes:
+            if changes[index][0] not in axis.edge_set_s:
+                continue
+            is_present = tuple(spans_s[present].tolist()) == changes[index]
+            if is_present and gain_nats < MIN_RETIMING_NATS:
+                nats += gain_nats
+                continue
+            pending_nats += gain_nats
+            if tuple(changes) == self.changes:
                 changes[index] = spans_s.item(best, 0), spans_s.item(best, 1)
         is_same = tuple(changes) == self.changes
-        return nats, self if is_same else replace(self, changes=tuple(changes))
+        return nats, self if is_same else replace(self, changes=tuple(changes)), pending_nats
 
     def compute_timing_priors(
         self, window: Window, index: int, scene: "Sequence[Component]"

@@ -13,7 +13,7 @@ from gammamesh.engine.incidents.association import BORDER_REACH
 from gammamesh.engine.incidents.identity import SAME_SOURCE_REACH
 from gammamesh.engine.parameters import PARAMETERS
 from gammamesh.engine.scene.components import Component
-from gammamesh.engine.scene.estimates import estimate_source, measure_presence
+from gammamesh.engine.scene.estimates import estimate_source, measure_drift_lead, measure_presence
 from gammamesh.engine.scene.fit import SceneFit
 from gammamesh.engine.scene.priors import Kind
 from gammamesh.engine.scene.proposals import NEIGHBOR_SPACINGS
@@ -92,8 +92,27 @@ class Confirmation:
             return False
         if any(self._may_be_misfit(source, other) for other in fit.scene):
             return False
-        is_located = self.is_located(fit, source)
-        return is_located and self.is_present(fit, source) and not self.may_be_passing(fit, source)
+        if not (self.is_located(fit, source) and self.is_present(fit, source)):
+            return False
+        return not (self.may_be_passing(fit, source) or self._may_be_drift(fit, source))
+
+    def _may_be_drift(self, fit: SceneFit, source: Component) -> bool:
+        """Return whether a new, stronger source moves, which `source` may be the misfit of.
+
+        No component moves, and the tracker needs up to SETTLING_S to tell that a slow source does.
+        Until then its drift fits better than one of the later components beside it.
+        """
+        reach_m = NEIGHBOR_SPACINGS * self._geometry.spacing_m
+        return any(
+            measure_drift_lead(fit, later, mover) > 0
+            for mover in fit.scene
+            if mover.key and mover.is_active_source and mover.log_levels[-1] > source.log_levels[-1]
+            if fit.window.axis.end_s - SETTLING_S < mover.changed_s < source.changed_s
+            if math.dist(mover.point, source.point) < reach_m
+            for later in fit.scene
+            if not later.key and later.changed_s > mover.changed_s
+            if math.dist(mover.point, later.point) < reach_m
+        )
 
     def _may_be_misfit(self, source: Component, other: Component) -> bool:
         """Return whether `source` may be the error of a beam's wedge, or of a removal's ramp."""

@@ -5,6 +5,7 @@ import math
 import numpy as np
 from msgspec.structs import replace
 
+from gammamesh.engine.arrays import Floats
 from gammamesh.engine.detection.fit import (
     POSITION_FLOOR,
     RADIUS_FACTOR,
@@ -16,7 +17,7 @@ from gammamesh.engine.detection.fit import (
 from gammamesh.engine.detection.hypotheses import IMPOSSIBLE, sum_logs
 from gammamesh.engine.geometry import build_grid
 from gammamesh.engine.scene.components import Component
-from gammamesh.engine.scene.fit import SceneFit
+from gammamesh.engine.scene.fit import CONVERGED_NATS, SceneFit
 from gammamesh.engine.scene.kernels import NEGLIGIBLE_NATS
 from gammamesh.engine.scene.priors import Kind
 from gammamesh.engine.scene.signatures import DIPOLE_INDEXES, RADIAL_SPACINGS
@@ -32,6 +33,9 @@ tell a position from its mirror image, so the others must give the second."""
 
 DIPOLE_SD = 0.1
 """[physics] Of each first harmonic, over all sources: cargo shields one side by up to a third."""
+
+SAME_MODE_SHARE = 0.25
+"""[spec] Of its 95% bounds: an estimate that has moved by less is not integrated again."""
 
 GRID_SLOT_COUNT = 48
 """[physics] A source's nearest detectors hold all that the counts say of its position."""
@@ -61,12 +65,13 @@ def estimate_source(fit: SceneFit, component: Component) -> JointEstimate:
     strength_cps, rates_cps = math.exp(component.log_levels[-1]), linearization.rates_cps
     totals = linearization.profiles[0] @ posterior.scores
     factors = 1 + linearization.scatter_variances * rates_cps * totals
+    step = posterior.step * (fit.pending_nats < CONVERGED_NATS)  # the fit has left that one out
     attenuation_per_m = detectors.geometry.attenuation_per_m
     attenuation_per_m -= component.shape.item(2) / (RADIAL_SPACINGS * spacing_m)
     estimate = Estimate(
-        point=component.point,
+        point=(component.point[0] + step.item(0), component.point[1] + step.item(1)),
         radius_m=math.hypot(sigmas * major_m, POSITION_FLOOR * spacing_m),
-        strength_cps=strength_cps,
+        strength_cps=strength_cps * math.exp(step.item(-1)),
         log_sd=math.sqrt(abs(covariance[2, 2]) + STRENGTH_FLOOR**2),
         statistic=0.0,
         attenuation_per_m=max(attenuation_per_m, 0.0),
@@ -110,10 +115,21 @@ def integrate_source(fit: SceneFit, source: Component) -> JointEstimate:
         radius_m=math.hypot(RADIUS_FACTOR * radius_m, POSITION_FLOOR * geometry.spacing_m),
         strength_cps=math.exp(log_level),
         log_sd=max(math.sqrt(log_variance + STRENGTH_FLOOR**2), joint.estimate.log_sd),
-        mode=(source.point, joint.estimate.strength_cps),
+        mode=(joint.estimate.point, joint.estimate.strength_cps),
     )
     radius_m = max(estimate.radius_m, joint.estimate.radius_m)
     return joint._replace(estimate=estimate._replace(radius_m=radius_m))
+
+
+def has_same_mode(integral: JointEstimate, laplace: JointEstimate) -> bool:
+    """Return whether `integral` was summed on a grid around about the point of `laplace`."""
+    if (mode := integral.estimate.mode) is None:
+        return False
+    (point, strength_cps), estimate = mode, laplace.estimate
+    is_near = math.dist(point, estimate.point) < SAME_MODE_SHARE * integral.estimate.radius_m
+    log_ratio = abs(math.log(estimate.strength_cps / strength_cps))
+    is_near &= estimate.radius_m < (1 + SAME_MODE_SHARE) * integral.estimate.radius_m
+    return is_near and log_ratio < SAME_MODE_SHARE * LINE_SIGMAS * integral.estimate.log_sd
 
 
 def join_estimates(parts: list[JointEstimate]) -> JointEstimate:
@@ -157,9 +173,24 @@ def measure_change(fit: SceneFit, source: Component, first_s: int) -> float:
     linearization = fit.posteriors[fit.scene.index(source)].linearization
     templates, edges_s, nats = linearization.columns[[0, 1, -1]], fit.window.axis.edges_s, 0.0
     for index in np.flatnonzero(edges_s[1:] > max(first_s, source.changes[-1][1])).tolist():
-        scores, gram = fit.compute_gram(templates, fit.window.profiles[index])
-        nats = max(nats, float(scores @ np.linalg.lstsq(gram, scores)[0]) / 2)
+        nats = max(nats, _measure_gain(fit, templates, fit.window.profiles[index]))
     return nats
+
+
+def measure_drift_lead(fit: SceneFit, source: Component, neighbor: Component) -> float:
+    """Return the nats by which a steady drift of `neighbor` beats `source`, in a linear fit."""
+    others = SceneFit(fit.window, [other for other in fit.scene if other is not source])
+    axis, own = fit.window.axis, fit.posteriors[fit.scene.index(source)].linearization
+    columns = others.posteriors[others.scene.index(neighbor)].linearization.columns
+    ramp = axis.get_profiles(((neighbor.changed_s, axis.end_s),))[1]
+    drift_nats = _measure_gain(others, columns[:2], ramp)
+    return drift_nats - _measure_gain(others, own.rates_cps[None], own.profiles[0])
+
+
+def _measure_gain(fit: SceneFit, templates: Floats, profile: Floats) -> float:
+    """Return the nats of the best sum of `templates` with the steps `profile`."""
+    scores, gram = fit.compute_gram(templates, profile)
+    return float(scores @ np.linalg.lstsq(gram, scores)[0]) / 2
 
 
 def measure_presence(fit: SceneFit, source: Component, last_s: int) -> float:

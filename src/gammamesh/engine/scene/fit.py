@@ -23,11 +23,12 @@ from gammamesh.engine.scene.kernels import (
     sum_steps,
 )
 from gammamesh.engine.scene.linearization import Linearization
-from gammamesh.engine.scene.priors import ABSENT
+from gammamesh.engine.scene.priors import ABSENT, Kind
 from gammamesh.engine.scene.window import Window
 
-CONVERGED_NATS, CONVERGED_SHARE = 0.1, 0.08
-"""[tuned] A fit ends once a step gains less, or is expected to and changes no scale by more."""
+CONVERGED_NATS, CONVERGED_SHARE, STALLED_NATS = 0.5, 0.08, 0.1
+"""[tuned] A fit ends once a step is expected to gain less than the first and changes no scale by
+more than the second, or has gained less than the third."""
 
 COMPONENTS_PER_FIT = 8
 """[spec] A fit of more components counts as several, in proportion to its cost."""
@@ -42,8 +43,12 @@ background at its center."""
 MIN_DAMPING = 0.2
 """[tuned] Each step that loses halves the damping, and a fit ends below this."""
 
-HOPELESS_FACTOR, HOPELESS_NATS = 3.0, 3.0
-"""[tuned] A fit ends if this multiple of its expected gain, and this much more, is too little."""
+HOPELESS_FACTOR, HOPELESS_NATS, UNTIMED_NATS = 2.0, 3.0, 8.0
+"""[tuned] A fit ends if this multiple of its expected gain, and this much more, is too little. One
+that is about to move a change in time may gain the third too."""
+
+PROGRESS_FACTOR = 4.0
+"""[tuned] No fit is expected to gain more than this multiple of the gain of its last two steps."""
 
 MIN_PRECISION = 1e-12
 """[spec] The least information of a template whose highest value is 1."""
@@ -54,8 +59,9 @@ class SceneFit:
 
     With g the gradient and H the Gauss-Newton Hessian of all parameters, it is the log of
     likelihood times prior, less log|H| / 2, with the rain field at its optimum. `pending_nats`
-    is what the step H^-1 g is expected to add. `scores` are those of further
-    steps of the rates, given the scene. `posteriors` has an item for each component.
+    is what the step H^-1 g is expected to add, and `nats` includes up to CONVERGED_NATS of that.
+    `scores` are those of further steps of the rates, given the scene after that step.
+    `posteriors` has an item for each component.
     The `removed` components leave only the scatter about their rates.
     """
 
@@ -99,6 +105,7 @@ class SceneFit:
         field, pending = whitened[:field_count], whitened[field_count:]
         self.pending_nats = float(pending @ pending) / 2
         nats += float(field @ field / 2 - np.log(factor.diagonal()).sum())
+        nats += min(self.pending_nats, CONVERGED_NATS)
         self._untimed_nats = nats + window.field_nats + sum(part.nats for part in parts)
         ones = np.ones(len(scores))
         scores -= multiply_steps(self._information, ones, sum_steps(*steps, step))
@@ -122,16 +129,21 @@ class SceneFit:
             offer_pause()
 
     @cached_property
-    def _timings(self) -> list[tuple[float, Component]]:
+    def _timings(self) -> list[tuple[float, Component, float]]:
         return list(map(Component.retime, self._fitted, self.posteriors))
 
     @cached_property
     def nats(self) -> float:
-        return self._untimed_nats + sum(timing_nats for timing_nats, _ in self._timings)
+        return self._untimed_nats + sum(timing_nats for timing_nats, *_ in self._timings)
 
     @property
     def is_timed(self) -> bool:
-        return all(new is old for (_, new), old in zip(self._timings, self._fitted, strict=True))
+        return all(new is old for (_, new, _), old in zip(self._timings, self._fitted, strict=True))
+
+    @property
+    def retiming_nats(self) -> float:
+        """What the changes are expected to gain at their likeliest times."""
+        return sum(gain_nats for *_, gain_nats in self._timings)
 
     @cached_property
     def precisions(self) -> Floats:
@@ -145,7 +157,7 @@ class SceneFit:
         self._offer_inner_pause()
         return [
             component.apply_step(posterior, damping)
-            for (_, component), posterior in zip(self._timings, self.posteriors, strict=True)
+            for (_, component, _), posterior in zip(self._timings, self.posteriors, strict=True)
         ]
 
     def localize_fit(self, center: Point) -> "SceneFit":
@@ -155,23 +167,8 @@ class SceneFit:
 
     def freeze_distant_components(self, center: Point) -> tuple[Window, list[Component]]:
         """Return a window that holds those far from `center` as they are, and the other ones."""
-        detectors = self.window.detectors
-        slot = detectors.find_nearest_slot(center)
-        frozen = {
-            c: posterior.linearization
-            for c, posterior in zip(self.scene, self.posteriors, strict=True)
-            if math.dist(c.point, center) > LOCAL_SPACINGS * detectors.spacing_m
-            and math.exp(c.log_levels.max()) * abs(posterior.linearization.rates_cps[slot])
-            < LOCAL_SHARE * detectors.levels_cps[slot]
-        }
-        if not frozen:
-            return self.window, self.scene
-        self._offer_inner_pause()
-        window = copy.copy(self.window)
-        window.information, window.scores, _ = _absorb_components(window, [*frozen.values()], [])
-        self._offer_inner_pause()
-        window.frozen = list(frozen)
-        return window, [c for c in self.scene if c not in frozen]
+        parts = [posterior.linearization for posterior in self.posteriors]
+        return _freeze_components(self.window, self.scene, parts, [center])
 
     def project_templates(
         self,
@@ -216,6 +213,31 @@ class SceneFit:
         return profile @ products, leakage
 
 
+def _freeze_components(
+    window: Window, scene: list[Component], parts: list[Linearization], centers: list[Point]
+) -> tuple[Window, list[Component]]:
+    """Return a window that holds the components far from all `centers`, and the other ones."""
+    detectors = window.detectors
+    slots = [detectors.find_nearest_slot(center) for center in centers]
+    frozen = {
+        c: part
+        for c, part in zip(scene, parts, strict=True)
+        if all(
+            math.dist(c.point, center) > LOCAL_SPACINGS * detectors.spacing_m
+            and math.exp(c.log_levels.max()) * abs(part.rates_cps[slot])
+            < LOCAL_SHARE * detectors.levels_cps[slot]
+            for center, slot in zip(centers, slots, strict=True)
+        )
+    }
+    if not frozen:
+        return window, scene
+    offer_pause()
+    window = copy.copy(window)
+    window.information, window.scores, _ = _absorb_components(window, [*frozen.values()], [])
+    window.frozen = list(frozen)
+    return window, [c for c in scene if c not in frozen]
+
+
 def _absorb_components(
     window: Window, parts: list[Linearization], removed: list[Linearization]
 ) -> tuple[Floats, Floats, float]:
@@ -238,24 +260,46 @@ def _has_same_scales(one: Component, other: Component) -> bool:
 def fit_scene(
     window: Window, scene: Sequence[Component], iteration_count: int, target_nats: float = ABSENT
 ) -> SceneFit:
+    return refine_fit(SceneFit(window, scene), iteration_count, target_nats)
+
+
+def refine_fit(fit: SceneFit, iteration_count: int, target_nats: float) -> SceneFit:
     """Return the best of `iteration_count` damped steps. Stop if `target_nats` is unreachable.
 
     A last step that loses is followed by a shorter one. Otherwise each review would repeat it.
     """
-    best = fit = SceneFit(window, scene)
-    damping = 1.0
-    while scene and iteration_count > 0:
+    best, damping, best_nats = fit, 1.0, [fit.nats]
+    while fit.scene and iteration_count > 0:
+        gain_nats = HOPELESS_FACTOR * (fit.pending_nats + fit.retiming_nats)
+        gain_nats += UNTIMED_NATS * (not fit.is_timed)
+        if len(best_nats) > 3:  # a bound on a parameter keeps `pending_nats` high
+            gain_nats = min(gain_nats, PROGRESS_FACTOR * (best.nats - best_nats[-3]))
+        if best.nats + gain_nats + HOPELESS_NATS < target_nats:
+            break
         updated = fit.update_scene(damping)
         is_scaled = all(map(_has_same_scales, updated, fit.scene))
         if fit.pending_nats < CONVERGED_NATS and fit.is_timed and is_scaled:
             break
-        previous_nats, fit = fit.nats, SceneFit(window, updated)
+        previous_nats, fit = fit.nats, SceneFit(fit.window, updated)
         best = fit if fit.nats > best.nats else best
+        best_nats.append(best.nats)
         damping *= 1 if fit.nats > previous_nats else 0.5
         iteration_count -= fit.nats > previous_nats or iteration_count > 1
-        change_nats = abs(fit.nats - previous_nats)
-        reachable_nats = best.nats + HOPELESS_FACTOR * (fit.pending_nats + change_nats)
-        is_hopeless = fit.is_timed and reachable_nats + HOPELESS_NATS < target_nats
-        if change_nats < CONVERGED_NATS or damping < MIN_DAMPING or is_hopeless:
+        if abs(fit.nats - previous_nats) < STALLED_NATS or damping < MIN_DAMPING:
             break
     return best
+
+
+def fit_seeded_scene(
+    window: Window, scene: list[Component], iteration_count: int, seed_iteration_count: int
+) -> SceneFit:
+    """Return `fit_scene`, after `seed_iteration_count` steps of new sources and their neighbors."""
+    if centers := [c.point for c in scene if c.due_s == 0 and c.kind is Kind.SOURCE]:
+        parts = [component.linearize(window) for component in scene]
+        local_window, local_scene = _freeze_components(window, scene, parts, centers)
+        local = fit_scene(local_window, local_scene, seed_iteration_count)
+        if local_window is window:
+            return local
+        fitted = dict(zip(local_scene, local.scene, strict=True))
+        scene = [fitted.get(component, component) for component in scene]
+    return fit_scene(window, scene, iteration_count)

@@ -266,8 +266,8 @@ def score_timings(
     present: int,
     jump: float,
     jump_variance: float,
-) -> tuple[int, float]:
-    """Return the likeliest timing of a change by `jump`, and the log of the sum of all over it.
+) -> tuple[int, float, float]:
+    """Return the likeliest timing of a change by `jump`, the log of all over it, and its gain.
 
     Timing t has the steps `scales[t]` (b[i] - b[j]) for i, j = `pairs[t]`, where the basis b has
     the information `gram`, and the `scores` given the `present` timing. Each may change the jump,
@@ -288,4 +288,4 @@ def score_timings(
     for gain in gains:
         if gain > gains[best] - NEGLIGIBLE_NATS:
             odds += math.exp(gain - gains[best])
-    return best, math.log(odds)
+    return best, math.log(odds), gains[best] - gains[present]

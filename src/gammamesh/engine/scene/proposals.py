@@ -51,6 +51,9 @@ MIN_DROP_AGE_S, CERTAIN_DROP_SIGMAS = 40, 10.0
 GATE_FACTOR, GATE_NATS = 1.2, 3.0
 """[tuned] A fit may gain this multiple of a template's linearized gain, and this much more."""
 
+SHAPE_NATS = {Kind.SHADOW: 2.0, Kind.RAIN: 7.0, Kind.FAULT: 2.0, Kind.GROUP: 4.0}
+"""[tuned] The least that the level and the shape of a rival cost in its Laplace integral."""
+
 MIXTURE_SPACINGS, MIN_MIXTURE_NATS = 3.5, 8.0
 """[tuned] The sources that replace components lie this close to one, and each gains this much."""
 
@@ -121,8 +124,13 @@ class Proposer:
         cells_m: Floats = (center_m + distances_m[..., None] * directions).reshape(-1, 2)
         return cells_m
 
-    def list_peaks(self, fit: SceneFit, center: Point | None) -> Iterator[Peak]:
-        """Yield the peaks of the residuals, from the highest on: all, or those near `center`."""
+    def list_peaks(
+        self, fit: SceneFit, center: Point | None, previous_s: int = 0
+    ) -> Iterator[Peak]:
+        """Yield the peaks of the residuals, from the highest on: all, or those near `center`.
+
+        What a source has masked is sought only if that source has aged since `previous_s`.
+        """
         (points_m, templates, squares), spacing_m = self._screen, self._geometry.spacing_m
         if center is not None:
             is_near = self._find_near_points(center)
@@ -131,7 +139,8 @@ class Proposer:
         sds = np.sqrt(squares @ precisions + 1e-30)
         sigmas = templates @ fit.scores[1:].T.astype(np.float32) / sds
         magnitudes = np.abs(sigmas)
-        for rows, column, relief in self._list_masked_steps(fit, sigmas) if center is None else ():
+        masked_steps = self._list_masked_steps(fit, sigmas, previous_s) if center is None else []
+        for rows, column, relief in masked_steps:
             scores, marginal = fit.project_templates(templates[rows], column + 1)
             masked = scores / np.sqrt(np.maximum(marginal, MIN_KEPT_SHARE * sds[rows, column] ** 2))
             sigmas[rows, column], magnitudes[rows, column] = masked, masked + relief
@@ -142,19 +151,24 @@ class Proposer:
             is_near = np.hypot(*(points_m - point).T) < 1.5 * PEAK_SPACINGS * spacing_m
             magnitudes[is_near] *= sigmas[is_near] * sigmas[cell, index] < 0
 
-    def _list_masked_steps(self, fit: SceneFit, sigmas: Floats) -> list[tuple[Indexes, int, float]]:
+    def _list_masked_steps(
+        self, fit: SceneFit, sigmas: Floats, previous_s: int
+    ) -> list[tuple[Indexes, int, float]]:
         """Return the rows and a column of the rises `sigmas` that sources may have taken a part of.
 
         With each comes the z by which their threshold is lower. They are those in the second of a
         source's change, and the highest one beside a source within NEAR_S of its change.
         """
-        edges_s, steps = fit.window.axis.edges_s[1:-1], []
+        axis, edges_s, steps = fit.window.axis, fit.window.axis.edges_s[1:-1], []
         sources = sorted((c for c in fit.scene if c.kind is Kind.SOURCE), key=lambda c: c.changed_s)
         onsets_s = sorted({c.changed_s for c in sources if c.is_active_source})[-MAX_ONSET_COUNT:]
+        onsets_s = [s for s in onsets_s if axis.has_aged(s, previous_s)]
         for column in (index for index, s in enumerate(edges_s.tolist()) if s in onsets_s):
             rows = np.flatnonzero(sigmas[:, column] > MASKED_PEAK_SIGMAS * MIN_KEPT_SHARE**0.5)
             steps.append((rows, column, PEAK_SIGMAS - MASKED_PEAK_SIGMAS))
         for source in sources[-MAX_ONSET_COUNT:]:
+            if not axis.has_aged(source.changed_s + NEAR_S, previous_s):
+                continue
             rows = np.flatnonzero(self._find_near_points(source.point))
             is_near = (np.abs(edges_s - source.changed_s) <= NEAR_S) & (edges_s != source.changed_s)
             highest = sigmas[rows].max(axis=0, initial=0) * is_near
@@ -225,6 +239,7 @@ class Proposer:
         if kind is not Kind.RAIN:
             prior_nats = priors[window.axis.find_timing((time_s, time_s))]
             prior_nats -= math.log(self._geometry.slot_count)
+        prior_nats -= SHAPE_NATS.get(kind, 0.0)
         return Proposal(GATE_FACTOR * gains[best] + prior_nats + GATE_NATS, [*fit.scene, component])
 
     def list_mixtures(self, fit: SceneFit, replaced: list[Component]) -> Iterator[list[Component]]:

@@ -38,6 +38,7 @@ from gammamesh.engine.scene.confirmation import (
 from gammamesh.engine.scene.estimates import (
     NORMAL_NATS,
     estimate_source,
+    has_same_mode,
     integrate_source,
     join_estimates,
     measure_change,
@@ -50,7 +51,6 @@ from gammamesh.engine.scene.proposals import GROUP_SIZES, NEIGHBOR_SPACINGS
 from gammamesh.engine.scene.search import (
     HYSTERESIS_NATS,
     ITERATION_COUNT,
-    MAX_FIT_COUNT,
     MIN_AGE_S,
     SUSPECT_NATS,
     Search,
@@ -88,8 +88,8 @@ URGENT_INTERVAL_S = 4
 FITS_PER_S, BURST_FIT_COUNT = 4, 2000
 """[spec] The reviews make this many fits on average, and get at most this far ahead of that."""
 
-RESERVED_FIT_COUNT = 200
-"""[spec] Revisions leave this many of those to the births and the estimates, which cannot wait."""
+TRACK_FITS_PER_S = 1
+"""[spec] The budget is at least this much for each track, so that no number of them exhausts it."""
 
 MIN_RISE_RATIO = 1.2
 """[physics] Traffic changes the mean of a source by less."""
@@ -123,7 +123,8 @@ class Reconciler:
         self._tracker, self._registry, self._quarantines = tracker, registry, quarantines
         self._confirmation = Confirmation(tables.geometry, tables.thresholds, self._state, tracker)
         self._reviewed: object = None
-        self._reviewed_s = -NEVER_S
+        self._reviewed_s, self._searched_s = -NEVER_S, 0
+        self._integrals: dict[Track, JointEstimate] = {}
         self.suspects: list[Component] = []
         self.fit_count = 0.0
 
@@ -143,6 +144,7 @@ class Reconciler:
         if changes and (is_deferred or self._count_spare_fits() <= 0):
             state.scene.due_s = state.time_s + URGENT_INTERVAL_S
             return False
+        self._integrals = self._tracker.joint_estimates
         self._tracker.forget_joint_estimates()
         self.suspects = []
         if (
@@ -157,12 +159,22 @@ class Reconciler:
         is_changed, rises_s = self._review_sources(fit, max(times_s, default=0))
         times_s += [c.changed_s for c in state.scene.components if c.kind is Kind.SOURCE]
         interval_s = INTERVAL_SHARE * (fit.end_s - max(times_s, default=-NEVER_S))
+        if not self._has_open_rise():
+            interval_s = max(interval_s, MIN_AGE_S)  # no source that arrives meanwhile can be added
         for rise_s in rises_s if times_s else ():
             rise_interval_s = max(INTERVAL_SHARE * (fit.end_s - rise_s), URGENT_INTERVAL_S)
             interval_s = min(interval_s, rise_interval_s)
         state.scene.due_s = state.time_s + int(np.clip(interval_s, MIN_INTERVAL_S, MAX_INTERVAL_S))
         self._reviewed, self._reviewed_s = self._list_stays(), state.time_s
         return is_changed
+
+    def _has_open_rise(self) -> bool:
+        """Return whether a young rise lacks a track, or a rival leads the source of a track."""
+        scene, first_s = self._state.scene, self._state.time_s - MIN_AGE_S / INTERVAL_SHARE
+        candidates = [*scene.components, *filter(None, (item.suspect for item in scene.rejections))]
+        return any(
+            c.margin_nats < 0 if c.key else c.changed_s > first_s for c in candidates if c.has_risen
+        )
 
     def measure_end_odds(self, track: Track, fit: Fit) -> float | None:
         """Return the odds that the source of `track` has left, or None if the scene cannot tell."""
@@ -337,6 +349,7 @@ class Reconciler:
             changes += [self._update_track(result, key, track, fit) for key, track in kept.items()]
             self._list_suspects(result)
             self._mark_refuted_tracks(result)
+        self._searched_s = fit.end_s
         return any(changes), search.rises_s
 
     def _is_occluded(self, track: Track) -> bool:
@@ -358,17 +371,27 @@ class Reconciler:
         window = build_window(
             tables.geometry, tables.priors, self._history, fit, scene, has_core=has_core
         )
-        max_fit_count = min(self._count_spare_fits() - RESERVED_FIT_COUNT, MAX_FIT_COUNT)
         fixed_keys = self._list_fixed_keys(tracks, scene, window)
-        search = Search(window, tables.proposer, stored.rejections, fixed_keys, max_fit_count)
-        is_seeded = has_core or any(c.due_s == 0 and c.kind is Kind.SOURCE for c in scene)
-        result = search.improve_scene(scene, ITERATION_COUNT if is_seeded else 1)
+        previous_s = (
+            self._searched_s if self._reviewed == self._list_stays() and not has_core else 0
+        )
+        search = Search(
+            window,
+            tables.proposer,
+            stored.rejections,
+            fixed_keys,
+            self._count_spare_fits(),
+            previous_s,
+        )
+        result = search.improve_scene(scene, ITERATION_COUNT if has_core else 1)
+        self._searched_s *= search.previous_s > 0
         if result.nats == ABSENT:
             result.scene, search.is_complete = [], False
         result.scene = restore_keys(result.scene, tracks, self._spacing_m)
         stored.components, stored.rejections = result.scene, search.rejections
         self.fit_count += window.work.fit_count
-        stored.busy_s = max(stored.busy_s, fit.end_s) + window.work.fit_count / FITS_PER_S
+        fits_per_s = max(FITS_PER_S, TRACK_FITS_PER_S * len(tracks))
+        stored.busy_s = max(stored.busy_s, fit.end_s) + window.work.fit_count / fits_per_s
         return search, result
 
     def _list_fixed_keys(
@@ -424,7 +447,8 @@ class Reconciler:
 
         On a busy site, some source soon arrives beside any rise that the classifier has refused,
         and a distant one has changed at about its onset. That one hides no counts, so they must
-        show `source`, unless the classifier has taken both for one disturbance.
+        show `source`, unless the classifier has taken both for one disturbance. An obstruction
+        beside it with the same onset takes those counts too.
         """
         last_s = source.changed_s + CLASSIFICATION_S
         if len(source.changes) > 1 or self._confirmation.is_overlapped(result, source, last_s):
@@ -432,10 +456,15 @@ class Reconciler:
         max_offset_s = NEAR_S if fit.end_s <= last_s else 2 * SIMULTANEOUS_S
         if not has_coincident_change(result, source, max_offset_s):
             return False
+        reach_m = NEIGHBOR_SPACINGS * self._spacing_m
         is_absorbed = any(
             change.kind is ChangeKind.DISTURBANCE
-            and change.start[0] <= source.changed_s <= change.start[1]
+            or (
+                change.kind is ChangeKind.OBSTRUCTION
+                and math.dist(change.point, source.point) < reach_m
+            )
             for change in self._state.changes.values()
+            if change.start[0] <= source.changed_s <= change.start[1]
         )
         return is_absorbed or self._tracker.is_shown(joint.signal, source.changed_s, fit)
 
@@ -538,7 +567,8 @@ class Reconciler:
         is_vague = track.estimate.radius_m > VAGUE_RADIUS_SPACINGS * self._spacing_m
         if not (is_normal or is_vague or confirmation.is_masked(result, source)):
             return False  # the locator has the classifier's model of rain
-        joint = join_estimates([integrate_source(result, part) for part in parts])
+        joint = self._reuse_integral(result, source, track) if len(parts) == 1 else None
+        joint = joint or join_estimates([integrate_source(result, part) for part in parts])
         newest = max(parts, key=lambda part: part.changed_s)
         start, known = get_span(newest.changes[-1]), self._state.changes[track.change_id].start
         if len(newest.changes) + len(parts) == 2 or start[0] <= known[1] + SIMULTANEOUS_S:
@@ -552,6 +582,16 @@ class Reconciler:
         track.risen_s, track.changed_s = max(track.risen_s, start[1] - 1), fit.end_s - 1
         _set_key(result, source, track)
         return True
+
+    def _reuse_integral(
+        self, result: SceneFit, source: Component, track: Track
+    ) -> JointEstimate | None:
+        """Return the last review's estimate of `source`, unless the newer counts can move it."""
+        known = self._integrals.get(track)
+        if known is None or result.window.axis.has_aged(source.changed_s, self._reviewed_s + 1):
+            return None
+        joint = estimate_source(result, source)
+        return joint._replace(estimate=known.estimate) if has_same_mode(known, joint) else None
 
     def _offer_estimate(
         self, result: SceneFit, parts: list[Component], track: Track, joint: JointEstimate, fit: Fit

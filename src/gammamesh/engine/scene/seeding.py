@@ -70,7 +70,7 @@ def seed_components(
         free = [c for c in free if math.dist(c.point, estimate.point) < reach * spacing_m]
         if free:  # a track that has changed continues its oldest source
             component = min(free, key=lambda c: c.changes[0])
-            scene[scene.index(component)] = replace(component, key=key, due_s=0)
+            scene[scene.index(component)] = replace(component, key=key)
             continue
         onset_s = track.first_s if start[0] <= track.first_s <= start[1] else start[1] - 1
         onset_s = min(max(onset_s, first_s), state.time_s)

@@ -11,6 +11,9 @@ from gammamesh.engine.arrays import Floats, Indexes, Span, compile_kernel
 MIN_RAMP_S = 8
 """[tuned] A shorter ramp is a step."""
 
+RETEST_SHARE = 1 / 4
+"""[spec] A change is tested again before its age has grown by this share."""
+
 RAMP_LOG_RANGE = 5.0
 """[physics] A ramp's duration is log-uniform over this range of its logarithm."""
 
@@ -45,6 +48,14 @@ class TimeAxis:
         self.edge_set_s = set(edges_s.tolist())
         self._profiles: dict[tuple[Span, ...], Floats] = {}
         self._indexes: dict[Span, int] = {}
+
+    def has_aged(self, changed_s: int, previous_s: int) -> bool:
+        """Return whether a test of the change at `changed_s` is due, if a review saw `previous_s`.
+
+        It is due at the multiples of a power of two, so no time of its last test is stored.
+        """
+        shift = max(int(RETEST_SHARE * max(previous_s - changed_s, 0)).bit_length() - 1, 0)
+        return self.end_s >> shift != previous_s >> shift
 
     def get_profiles(self, changes: tuple[Span, ...]) -> Floats:
         """Return the steps [len(`changes`) + 1, bins] of the indicator of each level."""

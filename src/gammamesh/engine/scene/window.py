@@ -42,6 +42,9 @@ COMMON_DRIFT_RATIO, COMMON_LEVEL_VARIANCE = 4.0, 0.1
 FIELD_STEP_SDS = 0.25, 0.25, 0.06, 0.06, 0.06
 """[tuned] Of the linear and quadratic modes of each step of the rain, relative to that step."""
 
+MAX_MERGE_SQUARES = 1.0
+"""[spec] A mode's steps are one parameter while that misplaces less than this chi-square."""
+
 FIELD_SHAPE_SDS = 0.2, 0.06
 """[tuned] Of those modes, and of the higher ones, throughout a shower."""
 
@@ -157,11 +160,14 @@ class Window:
         """Return the profile's row, the mode and the variance of each parameter of the field."""
         shower_row = self.axis.bin_count
         terms = [(index, 0, variance) for index, variance in enumerate(common_variances.tolist())]
-        terms += [
-            (index, mode, wet_variances.item(index) * sd**2)
-            for index in np.flatnonzero(wet_variances).tolist()
+        precisions = (self.weights @ self.detectors.responses_cps**2).tolist()
+        terms += sorted(
+            (index, mode, variance)
             for mode, sd in enumerate(FIELD_STEP_SDS[: mode_count - 1], 1)
-        ]
+            for index, variance in _merge_steps(
+                (wet_variances * sd**2).tolist(), precisions
+            ).items()
+        )
         terms += [
             (shower_row, mode, FIELD_SHAPE_SDS[mode > len(FIELD_STEP_SDS)] ** 2)
             for mode in range(1, mode_count)
@@ -187,3 +193,20 @@ class Window:
         rise = np.interp(centers_s, centers_s[is_read], rise[is_read])
         ceilings = PARAMETERS.max_rise_per_s * (centers_s - centers_s[0])
         return np.where(rise != 0, np.minimum.accumulate(rise - ceilings) + ceilings, 0.0)
+
+
+def _merge_steps(variances: list[float], precisions: list[float]) -> dict[int, float]:
+    """Return the variance of each step of a random walk that the bins' `precisions` can resolve.
+
+    Each other step joins the one before it, so it comes too early for the bins in between.
+    """
+    merged: dict[int, float] = {}
+    first, precision, squares = None, 0.0, 0.0
+    for index, variance in enumerate(variances):
+        if variance > 0:
+            squares += variance * precision
+            if first is None or squares > MAX_MERGE_SQUARES:
+                first, precision, squares = index, 0.0, 0.0
+            merged[first] = merged.get(first, 0.0) + variance
+        precision += precisions[index]
+    return merged

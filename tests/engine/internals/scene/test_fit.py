@@ -110,8 +110,9 @@ def test_the_odds_of_all_timings_equal_their_quadratic_forms():
 
     shifts = jump * (steps - steps[present])
     gains = priors + shifts @ scores - (shifts @ information * shifts).sum(axis=1) / 2
-    best, nats = score_timings(
+    best, nats, gain_nats = score_timings(
         basis @ information @ basis.T, basis @ scores, pairs, scales, priors, present, jump, 0.0
     )
     assert best == gains.argmax()
+    assert gain_nats == pytest.approx(gains.max() - gains[present])
     assert nats == pytest.approx(np.log(np.exp(gains - gains.max()).sum()), rel=1e-6)

@@ -5,6 +5,9 @@ import math
 
 import numpy as np
 import pytest
+from hypothesis import given
+from hypothesis import strategies as st
+from msgspec.structs import replace
 
 from gammamesh.engine import BACKLOG_READER, Geometry
 from gammamesh.engine.scene import search
@@ -15,6 +18,7 @@ from gammamesh.engine.scene.priors import Kind
 from gammamesh.engine.scene.proposals import Proposer
 from gammamesh.engine.scene.seeding import seed_components
 from gammamesh.engine.scene.state import SceneState
+from gammamesh.engine.scene.time_axis import TimeAxis
 from gammamesh.engine.state.codec import decode_state
 from tests.engine.builders.companions import DISTANT, compute_excess, create_site
 from tests.engine.internals.scene.windows import build_window
@@ -113,3 +117,64 @@ def test_a_state_without_a_scene_seeds_a_stay_that_has_ended_once():
     assert [span[0] for span in source.changes] == pytest.approx([ONSET_S, ONSET_S + 80], abs=8)
     assert np.exp(source.log_levels) == pytest.approx([0, 12, 0], rel=0.3)
     assert seed_components(state, {}, geometry, 0.09) == []
+
+
+def build_tracked_sources(site, points, strength_cps=20.0, **fields):
+    for point in points:
+        site.add_source(point, strength_cps, ONSET_S)
+    sources = (build_source(point, strength_cps, ONSET_S, 0.09) for point in points)
+    return [replace(source, key=key, **fields) for key, source in enumerate(sources, 1)]
+
+
+def run_search(site, scene, **options):
+    window = build_window(site, scene)
+    searcher = search.Search(window, Proposer(window.detectors.geometry), [], (), **options)
+    return searcher.improve_scene(scene, 1)
+
+
+def test_a_source_is_found_in_a_region_with_more_components_than_one_move_refits():
+    site = SyntheticSite(200)
+    *points, last_point = [(30 + 78 * x, 30 + 78 * y) for x in range(5) for y in range(5)]
+    scene = build_tracked_sources(site, points, due_s=2 * site.end_s)
+    assert len(scene) == search.MAX_COMPONENT_COUNT
+    site.add_source(last_point, 20.0, ONSET_S + 80)
+    (source,) = (component for component in run_search(site, scene).scene if not component.key)
+    assert source.is_active_source and math.dist(source.point, last_point) < 10
+
+
+def test_a_small_budget_goes_to_the_source_without_a_track():
+    site = SyntheticSite(200)
+    scene = build_tracked_sources(site, [(80, 80)])
+    site.add_source((300, 300), 20.0, ONSET_S + 80)
+    scene = run_search(site, scene, spare_fit_count=search.RESERVED_FIT_COUNTS[1]).scene
+    assert {source.key: source.due_s > 0 for source in scene} == {1: False, 0: True}
+
+
+@pytest.mark.parametrize(("margin_nats", "is_rebuilt"), [(2.0, True), (30.0, False)])
+def test_a_tracked_source_is_rebuilt_only_while_a_rival_is_close(margin_nats, is_rebuilt):
+    site = SyntheticSite(200)
+    fit = run_search(
+        site, build_tracked_sources(site, [(80, 80)], due_s=1, margin_nats=margin_nats)
+    )
+    assert fit.scene[0].due_s > site.end_s
+    assert (fit.scene[0].margin_nats != margin_nats) == is_rebuilt
+    assert is_rebuilt or fit.window.work.fit_count <= 4
+
+
+def test_a_new_neighbor_makes_the_search_compare_a_tracked_source_with_its_rivals_again():
+    site = SyntheticSite(200)
+    scene = build_tracked_sources(site, [(150, 150)], due_s=2 * site.end_s, margin_nats=99.0)
+    site.add_source((215, 150), 20.0, ONSET_S + 80)
+    (tracked,) = (source for source in run_search(site, scene).scene if source.key)
+    assert 0 < tracked.margin_nats < 99
+
+
+@given(st.integers(0, 10**6), st.integers(0, 5000))
+def test_a_change_is_due_before_its_age_has_grown_by_a_quarter(changed_s, age_s):
+    previous_s = changed_s + age_s
+    due_count = sum(
+        TimeAxis(np.array([-1, end_s])).has_aged(changed_s, end_s - 1)
+        for end_s in range(previous_s + 1, previous_s + max(age_s // 4, 1) + 1)
+    )
+    axis = TimeAxis(np.array([-1, previous_s + max(age_s // 4, 1)]))
+    assert axis.has_aged(changed_s, previous_s) and due_count <= 2
