@@ -1,10 +1,12 @@
 """Clients that never read cost a desk a bounded amount of memory, and do not disturb others."""
 
+import asyncio
 import contextlib
 import io
 import math
 import socket
 import tracemalloc
+from unittest import mock
 from urllib.parse import urlsplit
 
 import pytest
@@ -105,3 +107,21 @@ def test_connections_without_a_request_displace_no_stream(desk, open_client, mon
         wait_until_dropped(capsys, CLIENT_COUNT - 10)
         desk.publish(build_decision(0, DECISION_COUNT + 1))
         assert "event: decision" in response.iter_lines()
+
+
+def test_six_downloads_of_16_mb_that_read_steadily_are_not_cut_off(monkeypatch):
+    monkeypatch.setattr(backpressure, "time", mock.Mock(monotonic=lambda: 0.0))
+
+    async def send_file(scope, receive, send):
+        await send({"type": "http.response.body", "body": bytes(16_000_000)})
+
+    async def download_files():
+        scopes = [{"client": index, "path": "/file"} for index in range(6)]
+        await asyncio.gather(
+            *(limiter(scope, None, lambda _: asyncio.sleep(0)) for scope in scopes)
+        )
+
+    aborted_scopes = []
+    limiter = backpressure.BackpressureLimiter(send_file, aborted_scopes.append)
+    asyncio.run(download_files())
+    assert aborted_scopes == []

@@ -7,6 +7,7 @@ from urllib.parse import quote
 
 import msgspec
 from fastapi import APIRouter, HTTPException, Query, Request, Response
+from fastapi.responses import StreamingResponse
 from starlette.requests import ClientDisconnect
 
 from gammamesh.desk.api.access import ViewerDesk
@@ -176,7 +177,9 @@ async def require_content(desk: Desk, sha256: str) -> tuple[Attachment, bytes]:
 async def download_attachment(desk: ViewerDesk, sha256: str) -> Response:
     """An attachment's content, byte for byte."""
     attachment, content = await require_content(desk, sha256)
-    return Response(content, 200, build_download_headers(attachment.name), BINARY_MEDIA_TYPE)
+    headers = build_download_headers(attachment.name) | {"Content-Length": str(len(content))}
+    chunks = desk.store.attachments.read_chunks(sha256)  # A slow client must not hold `content`.
+    return StreamingResponse(chunks, 200, headers, BINARY_MEDIA_TYPE)
 
 
 @router.get("/attachments/{sha256}/spectra", **describe_route(AttachedSpectra))

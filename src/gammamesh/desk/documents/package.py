@@ -17,7 +17,6 @@ from gammamesh.desk.documents.incident_report import render_incident_report
 from gammamesh.desk.documents.n42 import build_n42, build_spectra_n42
 from gammamesh.desk.service import Desk
 from gammamesh.desk.types.schema import HistoryEntry, Incident
-from gammamesh.storage.errors import StorageError
 
 CHECKSUMS_NAME = "SHA256SUMS"
 OMISSIONS_NAME = "INCOMPLETE.txt"
@@ -141,23 +140,28 @@ def _format_json(value: object) -> bytes:
 async def stream_zip(
     desk: Desk, documents: dict[str, bytes], files: Sequence[PackagedFile]
 ) -> AsyncIterator[bytes]:
-    """Yield the zip file, with one attachment in memory at a time."""
+    """Yield the zip file, with one chunk of an attachment in memory at a time."""
     stream, checksum_lines = _ZipStream(), []
     archive = zipfile.ZipFile(stream, "w")
 
-    def add_member(path: str, data: bytes) -> bytes:
+    def build_member(path: str) -> zipfile.ZipInfo:
         member = zipfile.ZipInfo(path, time.localtime()[:6])
-        member.external_attr = 0o644 << 16
-        archive.writestr(member, data, zipfile.ZIP_DEFLATED, compresslevel=1)
+        member.external_attr, member.compress_type = 0o644 << 16, zipfile.ZIP_DEFLATED
+        return member
+
+    def add_member(path: str, data: bytes) -> bytes:
+        archive.writestr(build_member(path), data, compresslevel=1)
         checksum_lines.append(f"{hashlib.sha256(data).hexdigest()}  {path}\n")
         return stream.take_bytes()
 
     for path, document in documents.items():
         yield await asyncio.to_thread(add_member, path, document)
     for file in files:
-        if (data := await desk.attachments.read_content(file.attachment.sha256)) is None:
-            raise StorageError(f"{file.attachment.name} was damaged while it was being packaged")
-        yield await asyncio.to_thread(add_member, file.path, data)
+        with archive.open(build_member(file.path), "w") as member_file:
+            async for chunk in desk.store.attachments.read_chunks(file.attachment.sha256):
+                await asyncio.to_thread(member_file.write, chunk)
+                yield stream.take_bytes()
+        checksum_lines.append(f"{file.attachment.sha256}  {file.path}\n")
     yield add_member(CHECKSUMS_NAME, "".join(checksum_lines).encode())
     archive.close()
     yield stream.take_bytes()

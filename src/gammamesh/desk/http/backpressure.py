@@ -33,7 +33,8 @@ class BackpressureLimiter:
     """ASGI middleware that drops the clients that have read nothing for longest.
 
     A client may stall for STALL_TIMEOUT_S, for GRACE_S while all blocked responses hold more than
-    SOFT_LIMIT_BYTES, and not at all above HARD_LIMIT_BYTES. An event stream resumes from its id.
+    SOFT_LIMIT_BYTES, and for CHECK_INTERVAL_S above HARD_LIMIT_BYTES. An event stream resumes from
+    its id. Attachments are sent in chunks, so that slow downloads do not approach these limits.
     """
 
     def __init__(self, application: ASGIApp, abort_connection: Callable[[Scope], None]) -> None:
@@ -90,7 +91,7 @@ class BackpressureLimiter:
             if (
                 stalled_s > STALL_TIMEOUT_S
                 or (stalled_s > GRACE_S and total_bytes > SOFT_LIMIT_BYTES)
-                or (held_bytes and total_bytes > HARD_LIMIT_BYTES)
+                or (stalled_s > CHECK_INTERVAL_S and held_bytes and total_bytes > HARD_LIMIT_BYTES)
             ):
                 self._pending.remove(pending)
                 self._abort_connection(pending.scope)

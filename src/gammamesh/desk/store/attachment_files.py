@@ -4,7 +4,7 @@ import asyncio
 import hashlib
 import os
 import shutil
-from collections.abc import Callable
+from collections.abc import AsyncIterator, Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import TypeVar
@@ -16,6 +16,7 @@ DIRECTORY_NAME = "attachments"
 MIN_FREE_BYTES = 200_000_000
 """Attachments leave this much of the disk to the decisions and records."""
 TIMEOUT_S = 30.0
+CHUNK_BYTES = 256 << 10
 
 Value = TypeVar("Value")
 
@@ -49,6 +50,18 @@ class AttachmentFiles:
     async def read_content(self, sha256: str) -> bytes | None:
         """Return None if the file is absent or unreadable, or no longer has that digest."""
         return await self._run_call(lambda: self._read_file(sha256))
+
+    async def read_chunks(self, sha256: str) -> AsyncIterator[bytes]:
+        """Yield the content. Raise StorageError in place of the last chunk if it is damaged."""
+        digest, chunk = hashlib.sha256(), b""
+        with await self._run_call(lambda: (self._directory / sha256).open("rb")) as file:
+            while next_chunk := await self._run_call(lambda: file.read(CHUNK_BYTES)):
+                if chunk:
+                    yield chunk
+                digest.update(chunk := next_chunk)
+        if digest.hexdigest() != sha256:
+            raise StorageError(f"attachment {sha256} was damaged while it was being sent")
+        yield chunk
 
     def _write_file(self, content: bytes) -> None:
         self._directory.mkdir(mode=0o700, exist_ok=True)
