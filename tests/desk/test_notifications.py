@@ -292,3 +292,17 @@ def test_a_lagging_desks_withdrawal_is_kept_after_the_other_discarded_the_all_cl
     desks[0].outbox.pending_keys.popleft()
     deliver_all(receiver, *desks)
     assert list(receiver.values())[-1]["text"].startswith("Threat: ")
+
+
+def test_a_desk_that_missed_a_closed_visit_only_repeats_its_end(clock):
+    first, receiver = VirtualDesk(clock, 0), {}
+    first.append_record("known_source", limits=replace(CLINIC, is_recurring=True))
+    first.report()
+    deliver_all(receiver, first)
+    first.drop_all(after_s=30)
+    clock.time_s += 60
+    assert deliver_all(receiver, first) == ["opened", "signal_lost"]
+    histories = first.histories[0].values()
+    second = VirtualDesk(clock, 1, histories=histories, records=first.log.records)
+    assert second["a"].state == "closed" and second.outbox.pending_keys
+    assert deliver_all(receiver, second) == ["opened", "signal_lost"]

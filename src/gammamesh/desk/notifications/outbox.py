@@ -278,17 +278,18 @@ class Outbox:
         )
 
     def _was_closed_elsewhere(self, announcement: Announcement) -> bool:
-        """Return whether it was answered at another desk, or at this one before its start."""
-        incident = announcement.incident
-        return (
-            incident.state == "closed"
-            and announcement.summary.is_all_clear
-            and any(
-                record.desk != self._desk_index or record.created_at < self._started_at
-                for record in incident.records
-                if record.disposition or record.acceptance
-            )
+        """Return whether it was answered at another desk, or at this one before its start.
+
+        A known source's visit closes without an answer.
+        """
+        incident, summary, *_ = announcement
+        is_visit = summary.known_source is not None and summary.outcome is None
+        is_answered = summary.is_all_clear and any(
+            record.desk != self._desk_index or record.created_at < self._started_at
+            for record in incident.records
+            if record.disposition or record.acceptance
         )
+        return incident.state == "closed" and (is_visit or is_answered)
 
     def _list_subscription_notifications(self, history: list[Notification]) -> list[Notification]:
         """Return those of `history` since the webhook's settings last changed, newest first."""
