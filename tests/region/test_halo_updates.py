@@ -120,9 +120,19 @@ def test_a_restarted_sender_takes_its_role_back_only_once_it_has_its_sessions():
     cluster.run_for(60)
     assert restarted.replica.is_caught_up
     assert find_sender(cluster, 1) is substitute
-    cluster.run_for(200)
+    cluster.run_for(100)
     assert find_sender(cluster, 1) is restarted
     assert all(restarted.replica.radio.has_session(node.address) for node in cluster.nodes[0])
+
+
+def test_a_sender_that_was_briefly_unheard_takes_its_role_back_at_once():
+    cluster = start_cluster(TWO_REGIONS)
+    sender, leader = find_sender(cluster, 1), cluster.find_leader(1)
+    links = cluster.cut_links([sender.address], [leader.address], is_one_way=True)
+    assert cluster.run_until(lambda: not sender.replica.is_halo_sender(sender.now), 10)
+    cluster.environment.cut_links -= links
+    cluster.run_for(10)
+    assert find_sender(cluster, 1) is sender
 
 
 def test_a_replica_requests_no_direct_answer_before_it_has_caught_up(monkeypatch):

@@ -1,8 +1,8 @@
 """Chooses the replica that transmits the halo, so that the leader's radio stays free for the log.
 
 It is the follower of the lowest rank. Only the leader hears all followers, so while that one is
-silent or lags, the leader names another, or itself, in notices that share its entries'
-frames. That one keeps the role until the first has had time for its sessions with all neighbors.
+silent or lags, the leader names another, or itself, in notices that share its entries' frames.
+After a long absence, that one keeps the role until the first has had time for its sessions.
 """
 
 import math
@@ -16,7 +16,11 @@ from gammamesh.region import messages
 MAX_SILENCE_S = 5.5
 NOTICE_LIFETIME_S = 8.0
 NOTICE_INTERVAL_S = 1.9
-RETURN_DELAY_S = 240.0
+MIN_ABSENCE_S, RETURN_DELAY_S = 8.0, 120.0
+"""After a shorter absence, the default sender has its sessions, and takes the role back at once.
+
+The substitute is usually the heads' parent too, so it keeps the role no longer than needed.
+"""
 
 
 class HaloRole:
@@ -27,8 +31,8 @@ class HaloRole:
         self._named_rank, self._named_term, self._named_at = 0, -1, -math.inf
         self._follower_at = math.inf
         """When this leader last had a follower that could send, or first had none."""
-        self._unfit_at = -math.inf
-        """When this leader last found that the default sender could not send."""
+        self._fit_term, self._fit_at, self._absent_at = -1, -math.inf, -math.inf
+        """When this leader last found the default sender able to send, and absent for long."""
 
     def is_sender(self, now: float) -> bool:
         return self._raft.is_caught_up and self._raft.rank == self._get_sender_rank(now)
@@ -56,8 +60,12 @@ class HaloRole:
         if not ranks and now < self._follower_at + PEER_TIMEOUT_S:
             return  # The leader's radio is the last resort.
         default_rank, sender_rank = self._get_default_rank(), self._get_sender_rank(now)
-        self._unfit_at = self._unfit_at if default_rank in ranks else now
-        is_kept = sender_rank in ranks and now < self._unfit_at + RETURN_DELAY_S
+        if default_rank in ranks or self._fit_term != raft.term:
+            self._fit_term, self._fit_at = raft.term, now
+        elif now >= self._fit_at + MIN_ABSENCE_S:
+            self._absent_at = now
+        is_absent = default_rank not in ranks or now < self._absent_at + RETURN_DELAY_S
+        is_kept = is_absent and sender_rank in ranks
         rank = sender_rank if is_kept else min(ranks, default=raft.rank)
         is_due = rank != default_rank and now >= self._named_at + NOTICE_INTERVAL_S
         if is_due or rank != sender_rank:
