@@ -85,6 +85,7 @@ class HaloUpdate(Struct, gc=False):
     """Any `steps` lead to the sender's state at `sent_s`, which has `state_digest`.
 
     A broadcast may have a `notice`. Only one that `is_answer` to a direct request has `pins`.
+    It `lacks_history` if the requested counts do not follow.
     """
 
     sent_s: Unsigned
@@ -94,6 +95,7 @@ class HaloUpdate(Struct, gc=False):
     notice: PinNotice | None = None
     is_answer: bool = False
     pins: PinUpdate | None = None
+    lacks_history: bool = False
 
 
 Message = TypeVar("Message", HaloRequest, HaloUpdate)

@@ -199,8 +199,9 @@ class HaloPublisher:
         if not is_current or answer_bytes - urgent_bytes > MAX_ANSWER_BACKLOG_BYTES:
             return
         update = self._build_answer(region, request, self._get_site_s(log_time))
-        radio.send(peer, self._encode_update([peer], update), Priority.BACKFILL, now, reliable=True)
         has_room = all_bytes <= MAX_HISTORY_BACKLOG_BYTES and not radio.is_saturated(now)
+        update.lacks_history = request.missing_s is not None and not has_room
+        radio.send(peer, self._encode_update([peer], update), Priority.BACKFILL, now, reliable=True)
         if request.missing_s is not None and has_room:
             self._send_history(peer, request.missing_s, update.sent_s, now)
 

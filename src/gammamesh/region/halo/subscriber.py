@@ -195,7 +195,7 @@ class HaloSubscriber:
                 neighbor.accepted_at = -math.inf
             return
         if update.is_answer:
-            self._finish_request(neighbor, update.sent_s)
+            self._finish_request(neighbor, update)
         is_dropped, neighbor.accepted_at = neighbor.is_dropped(now), now
         is_superseded = update.sent_s < neighbor.update_s and not (
             is_dropped or _is_future(neighbor.update_s, log_time, timeline)
@@ -290,12 +290,13 @@ class HaloSubscriber:
         if not pins.is_complete:
             neighbor.pin_request_at = -math.inf
 
-    def _finish_request(self, neighbor: _Neighbor, sent_s: int) -> None:
-        """Any requested counts follow the answer reliably."""
-        if neighbor.requested_s is not None:
-            neighbor.missing_s = neighbor.requested_s = None
-        neighbor.sent_s = max(neighbor.sent_s, sent_s - 1)
-        neighbor.request_count, neighbor.is_outdated = 0, False
+    def _finish_request(self, neighbor: _Neighbor, answer: HaloUpdate) -> None:
+        """Requested counts follow the answer reliably, or else are requested again later."""
+        if not answer.lacks_history:
+            neighbor.request_count = 0
+            if neighbor.requested_s is not None:
+                neighbor.missing_s = neighbor.requested_s = None
+        neighbor.sent_s, neighbor.is_outdated = max(neighbor.sent_s, answer.sent_s - 1), False
 
     def _request_if_due(self, region: int, neighbor: _Neighbor, now: float) -> None:
         if neighbor.missing_s and neighbor.missing_s[1] < neighbor.sent_s - HISTORY_ENTRY_COUNT:
@@ -319,21 +320,23 @@ class HaloSubscriber:
     def _request_directly(
         self, region: int, neighbor: _Neighbor, needs_pins: bool, now: float
     ) -> None:
-        """Spread the answers over the replicas. Only a repeated request may open a session.
+        """Spread the answers over the replicas, first over those that have a session.
 
         A replica other than the sender has another context, so it is asked for the state only while
-        the sender is silent.
+        the sender is silent. That sender is then asked last.
         """
-        first_rank = self._rank + neighbor.request_count // 2
-        ranks = [(first_rank + step) % self._replica_count for step in range(self._replica_count)]
-        peers = [get_replica_address(region, rank) for rank in ranks]
-        if neighbor.request_count < 2:
-            peers = list(filter(self._radio.has_session, peers)) or peers
-        sender = get_replica_address(region, neighbor.rank)
-        is_silent = not neighbor.sent_s or bool(
-            neighbor.missing_s and neighbor.missing_s[1] == TIME_MASK
+        sender, missing_s = get_replica_address(region, neighbor.rank), neighbor.missing_s
+        is_silent = not neighbor.sent_s or (missing_s is not None and missing_s[1] == TIME_MASK)
+        ranks = [(self._rank + step) % self._replica_count for step in range(self._replica_count)]
+        peers = sorted(
+            (get_replica_address(region, rank) for rank in ranks),
+            key=lambda peer: (is_silent and peer == sender, not self._radio.has_session(peer)),
         )
-        peer = sender if neighbor.is_outdated and not is_silent else peers[0]
+        peer = (
+            sender
+            if neighbor.is_outdated and not is_silent
+            else peers[neighbor.request_count % len(peers)]
+        )
         request = HaloRequest(
             neighbor.state_digest if is_silent or neighbor.is_outdated else None,
             neighbor.needs_layout,
