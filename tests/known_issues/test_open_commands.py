@@ -28,18 +28,6 @@ def test_replay_names_a_source_that_came_and_left_in_the_calibration(directory):
     assert "source" in summary.lower()
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="`plan` writes its files before it calibrates")
-def test_a_calibration_that_exhausts_the_memory_leaves_no_plan(directory, monkeypatch):
-    def exhaust_memory(*_):
-        raise MemoryError
-
-    monkeypatch.setattr("gammamesh.runtime.preparation.calibrate_region", exhaust_memory)
-    np.save(directory / "counts.npy", World(SITE, Scenario()).draw_counts(0, 600))
-    with pytest.raises((MemoryError, InputError)):
-        run_gammamesh("plan site.csv plan --local --counts counts.npy")
-    assert not (directory / "plan/node-0.plan").exists()
-
-
 @pytest.mark.xfail(raises=AssertionError, reason="the times are taken for a unit of Unix time")
 def test_times_in_ticks_since_1601_are_read_or_refused_as_such(directory):
     counts = World(SITE, Scenario()).draw_counts(0, 300)

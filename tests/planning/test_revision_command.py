@@ -124,7 +124,7 @@ def test_counts_of_some_detectors_keep_the_calibration_of_the_others(tmp_path, c
 
 
 @pytest.mark.parametrize(
-    "function", ["cli.plan.calibrate_cluster", "planning.deployment.master.write_plans"]
+    "function", ["cli.plan.write_calibrations", "planning.deployment.master.write_plans"]
 )
 def test_the_rerun_of_an_interrupted_revision_lists_its_restarts(tmp_path, monkeypatch, function):
     def fail(*_):

@@ -57,7 +57,12 @@ from gammamesh.planning.topology.network import (
     list_active_specs,
 )
 from gammamesh.planning.topology.revision import Changes, revise_network
-from gammamesh.runtime.preparation import SiteInputs, calibrate_cluster
+from gammamesh.runtime.preparation import (
+    SiteInputs,
+    compute_calibration,
+    limit_calibration_s,
+    write_calibrations,
+)
 from gammamesh.runtime.resources import PortAllocator, count_cores
 from gammamesh.runtime.split_state_transfer import inherit_states
 
@@ -196,7 +201,7 @@ def run_command(
         master = create_master(network, hosts, previous, set(replaced_names or ()))
         names = list_displaced_nodes(network, master.placement, positions_m)
         _print_lines(format_names("Nodes whose x_m,y_m differ from survey/nodes.csv", names), True)
-    calibration = None
+    site_inputs, skipped_s = None, 0
     if counts_paths:
         log = inputs.load_counts(
             counts_paths,
@@ -208,16 +213,19 @@ def run_command(
             date_order,
             is_partial=revise,
         )
-        calibration = _build_calibration_inputs(network, site, log, calibration_s)
+        site_inputs, skipped_s = _build_calibration_inputs(network, site, log, calibration_s)
     _print_lines(describe_network(network, master), template)
     if not (directory and master and is_written):
         return
+    # A new plan without its calibration would block the rerun, so that is computed first.
+    calibration = site_inputs and compute_calibration(directory, site_inputs, network.layouts, True)
     if split_regions:
         record_splits(directory, split_regions, len(network.layouts))
     restarts = write_plan_directory(directory, master, previous)
     if calibration:
-        peaks, sources = calibrate_cluster(directory, calibration, network.layouts, True)
-        _print_lines([*describe_calibration_peaks(peaks), *describe_arrivals(sources)])
+        write_calibrations(directory, calibration)
+        _print_lines(describe_calibration_peaks(calibration.peaks))
+        _print_lines(describe_arrivals(calibration.arrivals, skipped_s))
     if previous:
         if calibration:
             typer.echo("Regions that have already run keep their backgrounds, despite --counts")
@@ -283,7 +291,8 @@ def _check_changes(site_path: Path, changes: Changes, detector_count: int, force
 
 def _build_calibration_inputs(
     network: Network, site: Site, log: CountLog, calibration_s: int | None
-) -> SiteInputs:
+) -> tuple[SiteInputs, int]:
+    """Return the inputs, and the number of first seconds of `log` that they omit."""
     first_s, length_s = log.first_s, log.end_s - log.first_s
     if calibration_s and calibration_s > length_s:
         raise InputError(f"--counts: has {length_s} s, less than --calibration-s")
@@ -300,17 +309,20 @@ def _build_calibration_inputs(
     columns = np.full(network.index_count, -1)
     for spec in (spec for layout in network.layouts for spec in list_active_specs(layout)):
         columns[spec.index] = rows[spec.id]
-    return SiteInputs(
+    if skipped_s := length_s - limit_calibration_s(network.layouts, length_s):
+        inputs.print_note(f"Calibrating on the newest {length_s - skipped_s:,} of {length_s:,} s")
+    site_inputs = SiteInputs(
         site=site,
         config=network.config,
-        first_s=first_s,
+        first_s=first_s + skipped_s,
         start_s=first_s + length_s,
         read_calibration_counts=lambda indexes: np.where(
             columns[indexes] >= 0,
-            log.read_seconds(log.first_s, log.first_s + length_s, columns[indexes]),
+            log.read_seconds(log.first_s + skipped_s, log.first_s + length_s, columns[indexes]),
             NO_READING,
         ),
     )
+    return site_inputs, skipped_s
 
 
 def _print_lines(lines: Iterable[str], is_to_stderr: bool = False) -> None:

@@ -6,11 +6,12 @@ import multiprocessing
 import os
 import signal
 import socket
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from contextlib import closing, suppress
 from dataclasses import dataclass, replace
 from itertools import chain
 from pathlib import Path
+from typing import NamedTuple
 
 import msgspec
 import numpy as np
@@ -55,14 +56,26 @@ MANIFEST_FILE_NAME = "launch.manifest"
 RESUME_MARGIN_S = 5
 """A replica stores readings that are at most 3 s ahead of its clock."""
 REGIONS_PER_WORKER = 8
+MAX_REGION_COUNT_TOTAL = 1 << 26
+"""The seconds times slots of one region's calibration, each of which takes about 22 bytes."""
+MAX_PARALLEL_COUNT_TOTAL = 4 * MAX_REGION_COUNT_TOTAL
 
 CalibrationSource = Callable[[list[int]], NDArray[np.int32]]
 """Returns the source-free counts [seconds, detectors] of the given site rows."""
 
-CalibrationFindings = tuple[list[CalibrationPeak], list[Source]]
-"""The possible sources among the learned levels, and the sources that arrived during the counts."""
 
-_worker_job: Callable[[int], CalibrationFindings]
+class Calibration(NamedTuple):
+    """`states` are by region. `peaks` are the possible sources among the learned levels.
+
+    `arrivals` are the sources that arrived during the counts.
+    """
+
+    states: dict[int, bytes]
+    peaks: list[CalibrationPeak]
+    arrivals: list[Source]
+
+
+_worker_job: Callable[[int], Calibration]
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -124,39 +137,57 @@ def plan_cluster(
     return deployment.processes
 
 
+def limit_calibration_s(layouts: Sequence[RegionLayout], length_s: int) -> int:
+    """Return how many of `length_s` seconds a calibration can hold in memory."""
+    return min(length_s, MAX_REGION_COUNT_TOTAL // max(len(item.detectors) for item in layouts))
+
+
 def calibrate_cluster(
+    directory: Path, inputs: SiteInputs, layouts: tuple[RegionLayout, ...]
+) -> None:
+    write_calibrations(directory, compute_calibration(directory, inputs, layouts))
+
+
+def write_calibrations(directory: Path, calibration: Calibration) -> None:
+    for region, state in calibration.states.items():
+        write_calibration(directory, region, state)
+
+
+def compute_calibration(
     directory: Path,
     inputs: SiteInputs,
     layouts: tuple[RegionLayout, ...],
     should_find_arrivals: bool = False,
-) -> CalibrationFindings:
-    """Write each region's calibration into `directory`, on all cores. Return possible sources.
+) -> Calibration:
+    """Calibrate each region, on all cores. Nothing is written.
 
     A detector without counts keeps its level in the calibration that `directory` has.
     `should_find_arrivals` also scores the counts, which takes several times as long.
     """
 
-    def calibrate(index: int) -> CalibrationFindings:
+    def calibrate(index: int) -> Calibration:
         layout, config = layouts[index], inputs.config.detection
         counts = inputs.read_calibration_counts([spec.index for spec in layout.detectors])
         # A new district's counts must not replace the other regions' calibrations.
         if not (counts[:, layout.list_owned_slots(layout.region)] >= 0).any():
-            return [], []
+            return Calibration({}, [], [])
         state = calibrate_region(layout, config, counts, inputs.first_s)
         if (earlier := read_calibration(directory, layout.region)) is not None:
             state = merge_calibrations(layout, earlier, state)
-        write_calibration(directory, layout.region, state)
         peaks = find_calibration_peaks(
             Geometry(layout, config), read_levels(state), config.target_strength_cps
         )
-        return peaks, find_sources(layout, config, counts) if should_find_arrivals else []
+        arrivals = find_sources(layout, config, counts) if should_find_arrivals else []
+        return Calibration({layout.region: state}, peaks, arrivals)
 
     load_kernels()
     if inputs.start_s == inputs.first_s or not layouts:
-        return [], []
+        return Calibration({}, [], [])
     # The first region loads every kernel, which the forked workers then share.
     first = calibrate(0)
     worker_count = min(resources.count_cores(), math.ceil(len(layouts) / REGIONS_PER_WORKER))
+    count_total = (inputs.start_s - inputs.first_s) * max(len(item.detectors) for item in layouts)
+    worker_count = min(worker_count, max(MAX_PARALLEL_COUNT_TOTAL // count_total, 1))
     # A worker would lose a SIGTERM that came before it reset its handlers, and never be joined.
     previous_mask = signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGINT, signal.SIGTERM])
     try:
@@ -164,8 +195,12 @@ def calibrate_cluster(
     finally:
         signal.pthread_sigmask(signal.SIG_SETMASK, previous_mask)
     with pool:
-        peaks, sources = zip(first, *pool.map(_run_worker_job, range(1, len(layouts))), strict=True)
-    return merge_peaks(chain(*peaks)), list(chain(*sources))
+        results = [first, *pool.map(_run_worker_job, range(1, len(layouts)))]
+    return Calibration(
+        {region: state for item in results for region, state in item.states.items()},
+        merge_peaks(peak for item in results for peak in item.peaks),
+        [source for item in results for source in item.arrivals],
+    )
 
 
 def write_manifest(
@@ -252,7 +287,7 @@ def _compute_digest(directory: Path, inputs: SiteInputs, plans: tuple[ProcessPla
     return inputs.compute_digest(read_record(path, _EncodedPlan).config)
 
 
-def _start_worker(job: Callable[[int], CalibrationFindings]) -> None:
+def _start_worker(job: Callable[[int], Calibration]) -> None:
     global _worker_job
     _worker_job = job
     signal.signal(signal.SIGINT, signal.SIG_IGN)
@@ -260,5 +295,5 @@ def _start_worker(job: Callable[[int], CalibrationFindings]) -> None:
     signal.pthread_sigmask(signal.SIG_UNBLOCK, [signal.SIGTERM])
 
 
-def _run_worker_job(index: int) -> CalibrationFindings:
+def _run_worker_job(index: int) -> Calibration:
     return _worker_job(index)

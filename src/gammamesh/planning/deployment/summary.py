@@ -110,8 +110,8 @@ def describe_calibration_peaks(peaks: Sequence[CalibrationPeak]) -> Iterator[str
         )
 
 
-def describe_arrivals(sources: Sequence[Source]) -> Iterator[str]:
-    """Times count from the start of the counts. A source that several regions list comes once."""
+def describe_arrivals(sources: Sequence[Source], skipped_s: int = 0) -> Iterator[str]:
+    """Times count from second `skipped_s` of the counts. A source of several regions comes once."""
     listed: list[Source] = []
     for source in sorted(sources, key=lambda item: -item.statistic):
         if all(
@@ -123,7 +123,7 @@ def describe_arrivals(sources: Sequence[Source]) -> Iterator[str]:
             listed.append(source)
     for source in sorted(listed, key=lambda item: item.onset_s):
         yield (
-            f"A source arrives at second {source.onset_s} of the counts: about "
+            f"A source arrives at second {skipped_s + source.onset_s} of the counts: about "
             f"{source.strength_cps:.3g} cps within {source.radius_m:.0f} m of x {source.x_m:.0f} "
             f"m, y {source.y_m:.0f} m; a part of it may be learned as background, so revise with "
             "other --counts or a shorter --calibration-s"
