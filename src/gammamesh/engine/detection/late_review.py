@@ -90,7 +90,7 @@ class LateReview:
             if self._step is None:
                 if not self._has_spare_time():
                     return False
-                self._record_given(rerun.state.time_s + 1)
+                self._record_given(rerun.state.time_s + 1, self._rerun_end_s)
                 rerun.add_counts(self._store, self._rerun_end_s)
                 self._step = BackgroundCall(partial(rerun.review_next, self._rerun_end_s))
                 self._charged_fit_count = rerun.fit_count
@@ -124,6 +124,9 @@ class LateReview:
         if rerun is None and is_needed:
             geometry, first_s = self._review.geometry, (number - 1) * PAGE_S
             self._rerun = Rerun(geometry, self._state, first_s, self._create_engine)
+            # Its first state has the earlier pages of this window. They count once they are tested.
+            earlier = max([number - FINE_PAGE_COUNT - 1, *(n for n in filling if n < number)]) + 1
+            self._record_given(earlier * PAGE_S, first_s)
         elif rerun is not None and not (is_needed and end_s > self._rerun_end_s):
             self._finish_rerun(rerun, number)
         self._rerun_end_s = end_s
@@ -151,13 +154,13 @@ class LateReview:
                 self._pending.remove(number)
         return number in self._pending
 
-    def _record_given(self, first_s: int) -> None:
-        """Note the untested readings that the rerun gets in the pages from `first_s` on.
+    def _record_given(self, first_s: int, end_s: int) -> None:
+        """Note the untested readings that the rerun gets from `first_s` up to `end_s`.
 
         Its reviews of a page may precede later readings of it, so only the first copy counts.
         """
-        for number in range(-(-first_s // PAGE_S), -(-self._rerun_end_s // PAGE_S)):
-            span = number * PAGE_S, min((number + 1) * PAGE_S, self._rerun_end_s)
+        for number in range(-(-first_s // PAGE_S), -(-end_s // PAGE_S)):
+            span = number * PAGE_S, min((number + 1) * PAGE_S, end_s)
             self._given.setdefault(number, self._store.find_untested(*span))
 
     def _is_unsettled(self, rerun: Rerun) -> bool:
