@@ -5,7 +5,7 @@ import pytest
 
 from gammamesh.importers.site_file import write_site
 from gammamesh.model.errors import InputError
-from gammamesh.simulator.ground_truth.scenario import Scenario, SourceTruth
+from gammamesh.simulator.ground_truth.scenario import Scenario
 from gammamesh.simulator.ground_truth.world import World
 from tests.planning.sites import build_lattice, build_site
 from tests.runtime.test_export import FIRST_S, draw_counts, nodes, run_gammamesh  # noqa: F401
@@ -18,14 +18,6 @@ def directory(tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
     write_site(tmp_path / "site.csv", SITE)
     return tmp_path
-
-
-@pytest.mark.xfail(raises=AssertionError, reason="only `plan` scores the calibration's counts")
-def test_replay_names_a_source_that_came_and_left_in_the_calibration(directory):
-    source = SourceTruth(x_m=100, y_m=130, strength_cps=30, start_s=600, end_s=1200)
-    np.save(directory / "counts.npy", World(SITE, Scenario(sources=(source,))).draw_counts(0, 1900))
-    summary = run_gammamesh("replay site.csv counts.npy --calibration-s 1800").stderr
-    assert "source" in summary.lower()
 
 
 @pytest.mark.xfail(raises=AssertionError, reason="the times are taken for a unit of Unix time")

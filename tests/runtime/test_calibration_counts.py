@@ -5,11 +5,10 @@ import re
 import numpy as np
 import pytest
 
-from gammamesh.engine import read_levels
+from gammamesh.engine import offline, read_levels
 from gammamesh.importers.site_file import write_site
 from gammamesh.model.errors import InputError
 from gammamesh.planning.deployment.plan_files import read_calibration
-from gammamesh.runtime import preparation
 from gammamesh.simulator.ground_truth.scenario import Scenario, SourceTruth
 from gammamesh.simulator.ground_truth.world import World
 from tests.planning.sites import build_lattice, build_site
@@ -37,7 +36,7 @@ def test_a_calibration_that_exhausts_the_memory_leaves_no_plan(directory, monkey
 
 
 def test_plan_calibrates_on_the_newest_counts_that_fit_the_memory(directory, monkeypatch):
-    monkeypatch.setattr(preparation, "MAX_REGION_COUNT_TOTAL", 1200 * len(SITE.ids))
+    monkeypatch.setattr(offline, "MAX_REGION_COUNT_TOTAL", 1200 * len(SITE.ids))
     source = SourceTruth(x_m=100, y_m=130, strength_cps=30, start_s=4600, end_s=4700)
     counts = World(SITE, Scenario(sources=(source,))).draw_counts(0, 5200)
     counts[:4000] = np.random.default_rng(0).poisson(90, counts[:4000].shape)
@@ -49,3 +48,18 @@ def test_plan_calibrates_on_the_newest_counts_that_fit_the_memory(directory, mon
     )
     levels_cps = read_levels(read_calibration(directory / "plan", 0))
     assert levels_cps.mean() == pytest.approx(counts[4700:].mean(), rel=0.1)
+
+
+def test_replay_names_a_source_that_came_and_left_in_the_calibration(directory):
+    source = SourceTruth(x_m=100, y_m=130, strength_cps=30, start_s=600, end_s=1200)
+    np.save(directory / "counts.npy", World(SITE, Scenario(sources=(source,))).draw_counts(0, 1900))
+    summary = run_gammamesh("replay site.csv counts.npy --calibration-s 1800").stderr
+    assert "A source arrives at second" in summary and "reads high" not in summary
+
+
+def test_replay_lists_a_counter_that_read_high_alone_in_the_calibration(directory):
+    counts = World(SITE, Scenario()).draw_counts(0, 1900)
+    counts[600:1200, 14] = np.random.default_rng(0).poisson(4 * counts[:, 14].mean(), 600)
+    np.save(directory / "counts.npy", counts)
+    summary = run_gammamesh("replay site.csv counts.npy --calibration-s 1800").stderr
+    assert "A source arrives" not in summary and "reads high" in summary

@@ -14,6 +14,7 @@ import typer
 from msgspec import structs
 
 from gammamesh.cli import inputs
+from gammamesh.engine import limit_calibration_s
 from gammamesh.importers.config_file import read_config
 from gammamesh.importers.counts.count_log import CountLog
 from gammamesh.importers.counts.format import MAX_INTERVAL_S
@@ -60,7 +61,6 @@ from gammamesh.planning.topology.revision import Changes, revise_network
 from gammamesh.runtime.preparation import (
     SiteInputs,
     compute_calibration,
-    limit_calibration_s,
     write_calibrations,
 )
 from gammamesh.runtime.resources import PortAllocator, count_cores

@@ -15,8 +15,16 @@ from gammamesh.cli import inputs
 from gammamesh.desk.geocoder import ReverseGeocoder
 from gammamesh.desk.geography import Geography
 from gammamesh.desk.site_map import read_outlines
-from gammamesh.engine import CHUNK_S, calibrate_region
+from gammamesh.engine import (
+    CHUNK_S,
+    calibrate_region,
+    find_sources,
+    has_local_rise,
+    limit_calibration_s,
+    remove_explained_faults,
+)
 from gammamesh.importers.config_file import read_config
+from gammamesh.model.decision import Source
 from gammamesh.model.errors import InputError
 from gammamesh.model.record import build_decision_record
 from gammamesh.model.site import RegionLayout
@@ -73,24 +81,34 @@ def run_command(
         notes.append(f"Out of radio range, not scored: {', '.join(unreachable_ids)}")
         inputs.print_note(notes[-1])
 
-    def calibrate(layout: RegionLayout) -> bytes | None:
-        counts = log.read_seconds(log.first_s, start_s, [spec.index for spec in layout.detectors])
-        return (
-            calibrate_region(layout, config.detection, counts, log.first_s)
-            if calibration_s
-            else None
-        )
+    skipped_s = calibration_s - limit_calibration_s(layouts, calibration_s)
+    if skipped_s:
+        notes.append(f"Calibrating on the newest {calibration_s - skipped_s:,} s")
+        inputs.print_note(notes[-1])
+
+    def calibrate(layout: RegionLayout) -> tuple[bytes | None, list[Source]]:
+        if not calibration_s:
+            return None, []
+        first_s, detection = log.first_s + skipped_s, config.detection
+        counts = log.read_seconds(first_s, start_s, [spec.index for spec in layout.detectors])
+        state = calibrate_region(layout, detection, counts, first_s)
+        # Scoring the calibration takes several times as long as learning it.
+        is_suspect = has_local_rise(layout, detection, counts)
+        sources = find_sources(layout, detection, counts) if is_suspect else []
+        return remove_explained_faults(layout, detection, state, sources), sources
 
     conditions = ConditionLog(layouts, log.first_s, log.max_interval_s, log.faults, log.dropped)
     for first_s in range(log.first_s, start_s, CHUNK_S):
         conditions.add_counts(first_s, log.read_seconds(first_s, min(first_s + CHUNK_S, start_s)))
     summary = ReplaySummary(layouts, start_s, log.end_s, conditions, log.zone)
     with ThreadPoolExecutor(workers) as executor, _create_progress_bar() as progress:
-        states = list(
+        results = list(
             progress.track(
                 executor.map(calibrate, layouts), len(layouts), description="Calibrating"
             )
         )
+        states = [state for state, _ in results]
+        arrivals = [source for _, sources in results for source in sources]
         network = OfflineNetwork(layouts, config.detection, states)
         chunk_s = min(max((log.end_s - start_s) // HEALTH_SAMPLE_COUNT, MIN_CHUNK_S), CHUNK_S)
         for first_s in progress.track(range(start_s, log.end_s, chunk_s), description="Scoring"):
@@ -108,6 +126,12 @@ def run_command(
                 summary.add_health(region, first_s + len(counts) - 1, monitor.get_health())
     summary.finish()
     places = ReverseGeocoder(geography, outlines)
+    if arrivals:
+        from gammamesh.planning.deployment.summary import describe_arrivals  # A slow import.
+
+        for line in describe_arrivals(arrivals, skipped_s):
+            notes.append(line)
+            inputs.print_note(line)
     for line in list_summary_lines(summary, places):
         inputs.print_note(line)
     if report_path is not None:

@@ -29,7 +29,15 @@ _EXPORTS = {
     "incidents.publisher": ("mark_outage", "restate_decision"),
     "logged_paths": ("LoggedPath",),
     "monitor": ("LATE_CONTEXT_S", "RegionMonitor", "calibrate_region", "transfer_state"),
-    "offline": ("CHUNK_S", "find_sources", "read_levels", "trace_background"),
+    "offline": (
+        "CHUNK_S",
+        "find_sources",
+        "has_local_rise",
+        "limit_calibration_s",
+        "read_levels",
+        "remove_explained_faults",
+        "trace_background",
+    ),
     "pacing": ("BACKLOG_READER", "PAUSE_HANDLER", "LogGate", "offer_pause"),
     "verdict.cell_classes": ("SILENCE_S",),
     "verdict.coverage": ("CellClass", "Coverage", "compute_coverage"),
@@ -65,7 +73,15 @@ if TYPE_CHECKING:
         calibrate_region,
         transfer_state,
     )
-    from gammamesh.engine.offline import CHUNK_S, find_sources, read_levels, trace_background
+    from gammamesh.engine.offline import (
+        CHUNK_S,
+        find_sources,
+        has_local_rise,
+        limit_calibration_s,
+        read_levels,
+        remove_explained_faults,
+        trace_background,
+    )
     from gammamesh.engine.pacing import BACKLOG_READER, PAUSE_HANDLER, LogGate, offer_pause
     from gammamesh.engine.verdict.cell_classes import SILENCE_S
     from gammamesh.engine.verdict.coverage import CellClass, Coverage, compute_coverage

@@ -6,7 +6,7 @@ import multiprocessing
 import os
 import signal
 import socket
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 from contextlib import closing, suppress
 from dataclasses import dataclass, replace
 from itertools import chain
@@ -27,6 +27,7 @@ from gammamesh.engine import (
     merge_calibrations,
     merge_peaks,
     read_levels,
+    remove_explained_faults,
 )
 from gammamesh.importers.site_columns import parse_mast
 from gammamesh.model.config import Config
@@ -56,9 +57,8 @@ MANIFEST_FILE_NAME = "launch.manifest"
 RESUME_MARGIN_S = 5
 """A replica stores readings that are at most 3 s ahead of its clock."""
 REGIONS_PER_WORKER = 8
-MAX_REGION_COUNT_TOTAL = 1 << 26
-"""The seconds times slots of one region's calibration, each of which takes about 22 bytes."""
-MAX_PARALLEL_COUNT_TOTAL = 4 * MAX_REGION_COUNT_TOTAL
+MAX_PARALLEL_COUNT_TOTAL = 1 << 28
+"""The seconds times slots that all workers calibrate at once, which take about 6 GB."""
 
 CalibrationSource = Callable[[list[int]], NDArray[np.int32]]
 """Returns the source-free counts [seconds, detectors] of the given site rows."""
@@ -137,11 +137,6 @@ def plan_cluster(
     return deployment.processes
 
 
-def limit_calibration_s(layouts: Sequence[RegionLayout], length_s: int) -> int:
-    """Return how many of `length_s` seconds a calibration can hold in memory."""
-    return min(length_s, MAX_REGION_COUNT_TOTAL // max(len(item.detectors) for item in layouts))
-
-
 def calibrate_cluster(
     directory: Path, inputs: SiteInputs, layouts: tuple[RegionLayout, ...]
 ) -> None:
@@ -178,6 +173,7 @@ def compute_calibration(
             Geometry(layout, config), read_levels(state), config.target_strength_cps
         )
         arrivals = find_sources(layout, config, counts) if should_find_arrivals else []
+        state = remove_explained_faults(layout, config, state, arrivals)
         return Calibration({layout.region: state}, peaks, arrivals)
 
     load_kernels()

@@ -125,8 +125,8 @@ def describe_arrivals(sources: Sequence[Source], skipped_s: int = 0) -> Iterator
         yield (
             f"A source arrives at second {skipped_s + source.onset_s} of the counts: about "
             f"{source.strength_cps:.3g} cps within {source.radius_m:.0f} m of x {source.x_m:.0f} "
-            f"m, y {source.y_m:.0f} m; a part of it may be learned as background, so revise with "
-            "other --counts or a shorter --calibration-s"
+            f"m, y {source.y_m:.0f} m; a part of it may be learned as background, so use "
+            "other counts or a shorter --calibration-s"
         )
 
 
