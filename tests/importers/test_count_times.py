@@ -259,3 +259,16 @@ def test_arbitrary_timestamps_give_times_or_an_input_error(directory, texts):
         assert "counts.csv, line " in str(error)
     else:
         assert all(-1 < time_s < 2**33 for time_s in times_s)
+
+
+@pytest.mark.parametrize("interval_s", [1, 300])
+@pytest.mark.parametrize("year", [1601, 1])
+def test_ticks_of_100_ns_are_refused_as_such(directory, year, interval_s):
+    first_s = int(TIME_S - datetime(year, 1, 1, tzinfo=UTC).timestamp())
+    ticks = [(first_s + index * interval_s) * 10**7 for index in range(20)]
+    with pytest.raises(InputError, match=f"ticks of 100 ns since the year {year};"):
+        read_times(directory, *ticks)
+
+
+def test_stated_nanoseconds_are_not_taken_for_ticks(directory):
+    assert read_times(directory, 134 * 10**15, name="timestamp (ns)") == [134 * 10**6]

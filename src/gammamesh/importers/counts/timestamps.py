@@ -33,6 +33,10 @@ SERIAL_DAY_RANGE = (36_526, 73_051)
 """The years 2000 to 2099 as spreadsheets number their days."""
 COMPACT_DATE_RANGE = (2000 * 10**10, 2100 * 10**10)
 """The same years as YYYYMMDDhhmmss. As Unix milliseconds, they are past MAX_TIME_S."""
+TICK_EPOCHS_S = {1601: 11_644_473_600, 1: 62_135_596_800}
+"""By year, the seconds before 1970 of the epochs from which Windows and .NET count 100 ns."""
+TICK_RANGE_S = (946_684_800, 4_102_444_800)
+"""The years 2000 to 2099. Their ticks, read as Unix nanoseconds, are in 1973 to 1974 or in 1990."""
 NUMERIC_ZONE_PATTERN = re.compile(r"[+-]?(?=.*[1-9])[\d.]{1,8}")
 """An offset from UTC other than 0, in an unknown unit."""
 
@@ -118,6 +122,8 @@ class TimeParser:
         return instants
 
     def _scale_numbers(self, numbers: Times, texts: pa.Array, time_format: TimeFormat) -> Instants:
+        if time_format.unit_s in (1, 1e-3):
+            _check_ticks(numbers, texts)
         units_s = np.full(len(numbers), time_format.unit_s)
         for factor in (1e3, 1e6, 1e9) if time_format.unit_s in (1, 1e-3) else ():
             units_s[numbers >= max(MIN_UNIX_TIME_S * factor, MAX_TIME_S)] = 1 / factor
@@ -302,6 +308,19 @@ def _remove_invalid_times(instants: Instants) -> Instants:
     if 2 * np.count_nonzero(is_unix) > np.count_nonzero(is_valid):
         is_valid = is_unix
     return instants if is_valid.all() else np.where(is_valid, instants, np.nan)
+
+
+def _check_ticks(numbers: Times, texts: pa.Array) -> None:
+    """Refuse ticks of 100 ns. As nanoseconds, their intervals would be 100 times too short."""
+    for year, epoch_s in TICK_EPOCHS_S.items():
+        low, high = ((epoch_s + time_s) * 1e7 for time_s in TICK_RANGE_S)
+        is_tick = (numbers >= low) & (numbers < high)
+        if 2 * np.count_nonzero(is_tick) > np.count_nonzero(~np.isnan(numbers)):
+            cause = (
+                f"timestamp {{}} looks like ticks of 100 ns since the year {year}; save it as a "
+                "date or a Unix time, or write (ns) in its column's name if it is nanoseconds"
+            )
+            check_cells(~is_tick, texts, cause)
 
 
 def _check_numbers(numbers: Times, texts: pa.Array) -> None:
