@@ -157,7 +157,11 @@ def test_arbitrary_open_gamma_lines_give_only_valid_counts(chunks):
     assert all(NO_READING <= count <= MAX_COUNT for count in counts)
 
 
-def test_radiacode_spectra_are_subtracted_across_a_reset_and_a_lost_connection(clock, capsys):
+def test_radiacode_spectra_are_subtracted_across_a_reset_and_a_lost_connection(
+    clock, capsys, monkeypatch
+):
+    monkeypatch.setattr(drivers, "wait_for_poll_phase", lambda read_spectrum: None)
+
     def build_spectrum(duration_s, total):
         counts = [0] * 276 + [total] + [0] * 746 + [duration_s]
         return SimpleNamespace(
@@ -206,3 +210,19 @@ def test_detector_answers_with_the_bins_of_the_seconds_that_it_stamped(monkeypat
     answer_query = station_type.call_args.kwargs["answer_query"]
     answer = decode_answer(answer_query(encode_query(SpectrumQuery(4010, 5, False))))
     assert (answer.live_time_s, answer.counts[0]) == (2, 1010)
+
+
+@pytest.mark.parametrize(("phase_s", "drift"), [(0, 0), (0.5, 0), (0.25, 1e-4), (0.25, -1e-4)])
+def test_a_radiacode_gives_whole_seconds_at_any_phase_of_its_updates(clock, phase_s, drift):
+    """The device counts 30 cps, and updates its spectrum every 0.5 s. Polls vary by 4 ms."""
+    generator = np.random.default_rng(0)
+
+    def read_spectrum():
+        time_s = 100 + phase_s + (1 + drift) * clock.now + generator.uniform(-0.004, 0.004)
+        update_count = int(2 * time_s)
+        duration, counts = timedelta(seconds=update_count // 2), [15 * update_count, *[0] * 1023]
+        return SimpleNamespace(duration=duration, a0=0, a1=2.4, a2=0, counts=counts)
+
+    device = mock.Mock(spectrum=read_spectrum)
+    counts = take_counts(drivers.read_radiacode(lambda: device, None), 3000)
+    assert set(counts) == {30, NO_READING} and counts.count(30) >= 0.995 * clock.now

@@ -3,6 +3,7 @@
 NO_READING stands for a second without a trustworthy count. A spectrometer's are `BinnedCount`.
 """
 
+import itertools
 import math
 import re
 import time
@@ -36,6 +37,11 @@ OPEN_GAMMA_CHANNEL_COUNT = 4096
 OPEN_GAMMA_LINE_BYTES = 1 << 18
 OPEN_GAMMA_LINE = re.compile(rb"(?:\d{1,10};)+")
 OPEN_GAMMA_RANDOM_BYTE = re.compile(rb"(?:1?\d?\d|2[0-4]\d|25[0-5]);")
+RADIACODE_POLL_PHASE_S = 0.2
+"""It updates its spectrum twice a second, so a poll this long after one update is far from both."""
+RADIACODE_PROBE_INTERVAL_S, RADIACODE_PROBE_TIMEOUT_S = 0.05, 1.5
+RADIACODE_ALIGNED_POLL_COUNT = 900
+"""Over this many polls, clocks that differ by 100 ppm move the phase by 0.09 s."""
 BLUETOOTH_ADDRESS = re.compile(r"(?:[0-9A-Fa-f]{2}:){5}[0-9A-Fa-f]{2}")
 
 Total = TypeVar("Total")
@@ -183,6 +189,14 @@ def build_radiacode_connector(device: str | None) -> Callable[[], Any]:
     return lambda: RadiaCode(serial_number=device)
 
 
+def wait_for_poll_phase(read_spectrum: Callable[[], Any]) -> None:
+    """Return RADIACODE_POLL_PHASE_S after the update that increments the spectrum's duration."""
+    duration, deadline = read_spectrum().duration, time.monotonic() + RADIACODE_PROBE_TIMEOUT_S
+    while time.monotonic() < deadline and read_spectrum().duration == duration:
+        time.sleep(RADIACODE_PROBE_INTERVAL_S)
+    time.sleep(RADIACODE_POLL_PHASE_S)
+
+
 def read_radiacode(connect: Callable[[], Any], coefficients: Calibration) -> Iterator[list[int]]:
     """Poll the running spectrum, since the device's own rate is an average. Reconnect at need."""
 
@@ -197,7 +211,10 @@ def read_radiacode(connect: Callable[[], Any], coefficients: Calibration) -> Ite
         try:
             with closing(connect()) as device:
                 reported_error = None
-                yield from poll_total(device.spectrum, subtract)
+                while True:
+                    wait_for_poll_phase(device.spectrum)
+                    batches = poll_total(device.spectrum, subtract)
+                    yield from itertools.islice(batches, RADIACODE_ALIGNED_POLL_COUNT)
         except Exception as error:  # The library and its transports have no common base class.
             if repr(error) != reported_error:
                 log_event("counter_unavailable", error=(reported_error := repr(error)))
