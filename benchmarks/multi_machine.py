@@ -37,7 +37,14 @@ from benchmarks.measurement import list_log_exceptions, measure_cpu, measure_mem
 from benchmarks.traces import write_traces
 from benchmarks.workload import WARM_UP_S, Load, build_load, summarize_ages
 from gammamesh.desk.client import DeskClient, DeskError
-from gammamesh.desk.credentials import CONTACT_FILE_NAME, CREDENTIALS_FILE_NAME, DeskContact
+from gammamesh.desk.credentials import (
+    CONTACT_FILE_NAME,
+    CREDENTIALS_FILE_NAME,
+    DeskContact,
+    derive_signing_secret,
+    load_credentials,
+)
+from gammamesh.desk.patrol_links import LinkSigner
 from gammamesh.importers.config_file import read_config
 from gammamesh.importers.site_file import write_site
 from gammamesh.planning.deployment.plan_files import get_plan_path, read_process_plan, write_record
@@ -145,6 +152,12 @@ def read_contact(record: ProcessRecord) -> DeskContact:
     return read_json(Path(record.data_directory) / CONTACT_FILE_NAME, DeskContact)
 
 
+def build_signer(record: ProcessRecord, directory: Path) -> LinkSigner:
+    plan = read_process_plan(directory / "plan", record.name)
+    secret = derive_signing_secret(load_credentials(Path(record.data_directory)), plan.desk)
+    return LinkSigner(secret, plan.deployment_id)
+
+
 class DeskFollower:
     """Records in the background what a client of the desk `record` gets, and when."""
 
@@ -221,7 +234,7 @@ def run_machine(
 ) -> None:
     scenario, results = read_json(directory / "load.json", Load).scenario, directory / "results"
     records = read_json(directory / "processes.json", list[ProcessRecord])
-    plan = read_process_plan(directory / "plan", records[0].name)
+    host = read_process_plan(directory / "plan", records[0].name).host
     control, group = ControlDirectory(directory / "control"), ProcessGroup(directory / "logs")
     clock = SiteClock(speed, scenario.calibration_s, start_unix_s)
     nodes, capture_path = [r for r in records if r.role == "node"], directory / "machine.pcap"
@@ -249,7 +262,7 @@ def run_machine(
             pool.submit(
                 measure_screens,
                 read_contact(record),
-                plan.deployment_id,
+                build_signer(record, directory),
                 (consoles, phones),
                 duration_s,
             )
@@ -269,10 +282,10 @@ def run_machine(
         result["capture"] = summarize_capture(capture_path, speed)
     if nodes:
         log_paths = [group.get_log_path(record.name) for record in nodes]
-        write_traces(results / f"traces-{plan.host}.npz", log_paths)
+        write_traces(results / f"traces-{host}.npz", log_paths)
     result["exceptions"] = list_log_exceptions(directory / "logs")
     result["core_share"], result["nodes"] = core_share, [record.name for record in nodes]
-    write_json(results / f"machine-{plan.host}.json", result)
+    write_json(results / f"machine-{host}.json", result)
     print(json.dumps({name: value for name, value in result.items() if name != "nodes"}))
 
 
