@@ -36,9 +36,6 @@ STEP_COUNT, HURRIED_STEP_COUNT = 10, 2
 CONVERGED_NATS = 0.5
 """[tuned] A fit ends once a step is expected to gain less."""
 
-MAX_GAIN_RATIO = 2.5
-"""[tuned] All further steps of a fit rarely gain more than this multiple of `pending_nats`."""
-
 DAMPINGS = 1.0, 0.4, 0.12, 0.03
 """The shares of a step that are tried in turn."""
 
@@ -234,14 +231,11 @@ def _sum_suffixes(values: Floats) -> Floats:
     return values[::-1].cumsum(axis=0)[::-1]
 
 
-def fit_paths(scene: PathScene, min_nats: float = -math.inf) -> PathFit:
-    """Return the fit after at most STEP_COUNT steps, or once it cannot reach `min_nats`."""
+def fit_paths(scene: PathScene) -> PathFit:
+    """Return the fit after at most STEP_COUNT steps."""
     fit = PathFit(scene)
     for _ in range(HURRIED_STEP_COUNT if is_behind() else STEP_COUNT):
-        is_rejected = fit.nats + MAX_GAIN_RATIO * fit.pending_nats < min_nats
-        if is_rejected or fit.pending_nats < CONVERGED_NATS:
-            break
-        if (better := fit.find_better_scene()) is None:
+        if fit.pending_nats < CONVERGED_NATS or (better := fit.find_better_scene()) is None:
             break
         fit = PathFit(better)
     return fit

@@ -101,21 +101,20 @@ class PathSearch:
         source = self._propose_source(fewer) if len(trials) < MAX_TRIAL_COUNT else None
         if source is not None:
             added = fewer.scene.replace_paths([*fewer.scene.paths, source])
-            fullest = fit_paths(added, fewer.nats + LIKELY_NATS)
+            fullest = fit_paths(added)
         turned = self._turn_paths(scene, courses)
         if turned is not scene:
-            fewer = max(fewer, fit_paths(turned, fewer.nats), key=lambda fit: fit.nats)
+            fewer = max(fewer, fit_paths(turned), key=lambda fit: fit.nats)
         if fullest.nats < fewer.nats + LIKELY_NATS:
             fullest = fewer
-        spliced = self._splice_trial(fullest, len(paths))
+        spliced = self._splice_trial(fullest.scene, len(paths))
         if spliced is not None and fullest.nats < spliced.nats + LIKELY_NATS:
             fullest = spliced
         certain = fullest
         for index in reversed(range(len(paths), len(fullest.scene.paths))):
             if index < len(scene.paths):
                 others = certain.scene.paths[:index] + certain.scene.paths[index + 1 :]
-                min_nats = certain.nats - self._priors[Kind.SOURCE].arrival_nats + RELIEF_NATS
-                fewer = fit_paths(certain.scene.replace_paths(others), min_nats)
+                fewer = fit_paths(certain.scene.replace_paths(others))
             is_unlikely = certain is fullest and fullest.nats < fewer.nats + LIKELY_NATS
             fullest = fewer if is_unlikely else fullest
             certain = self._choose_scene(certain, fewer, index)
@@ -143,12 +142,11 @@ class PathSearch:
                 scene = min(scene, scene.replace_paths(paths), key=lambda item: item.cost)
         return scene
 
-    def _splice_trial(self, fit: PathFit, path_count: int) -> PathFit | None:
+    def _splice_trial(self, scene: PathScene, path_count: int) -> PathFit | None:
         """Return the fit in which the nearest path replaces the newest trial, if one is near.
 
         A path cannot be stepped across a detector, so one on its wrong side leaves such a trial.
         """
-        scene = fit.scene
         *paths, trial = scene.paths
         if len(paths) < path_count:
             return None
@@ -160,7 +158,7 @@ class PathSearch:
         path = paths[index]
         shares = np.interp(path.knot_times_s, (trial.first_s - SPLICE_LEAD_S, end_s), (0, 1 / 2))
         paths[index] = path.replace_points(path.points_m + np.outer(shares, offsets_m[index]))
-        return fit_paths(scene.replace_paths(paths), fit.nats - LIKELY_NATS)
+        return fit_paths(scene.replace_paths(paths))
 
     def _retime_onset(self, scene: PathScene, index: int) -> PathScene:
         """Return the scene in which path `index` begins at its likeliest edge.
@@ -190,10 +188,9 @@ class PathSearch:
         rates_cps, first_s = scene.rates_cps[index], scene.paths[index].first_s
         slot = int((rates_cps * scene.weights).sum(axis=0).argmax())
         scene = scene.replace_paths(scene.paths[:index] + scene.paths[index + 1 :])
-        scene = scene.add_step(first_s, rates_cps[-1] * (np.arange(slot_count) == slot))
-        min_nats = nats + self._priors[Kind.FAULT].arrival_nats + math.log(slot_count)
-        fault = fit_paths(scene, min_nats)
-        return fault if fault.nats > min_nats else standing
+        fault = fit_paths(scene.add_step(first_s, rates_cps[-1] * (np.arange(slot_count) == slot)))
+        fault_nats = fault.nats - self._priors[Kind.FAULT].arrival_nats - math.log(slot_count)
+        return fault if fault_nats > nats else standing
 
     def _propose_source(self, fit: PathFit) -> Path | None:
         """Return the standing source with the highest score test, if it is worth a fit."""
