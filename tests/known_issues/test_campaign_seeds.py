@@ -98,7 +98,6 @@ def test_each_suspected_source_in_a_learned_shower_alarms(seed):
 
 
 @pytest.mark.timeout(3000)
-@pytest.mark.xfail(raises=AssertionError, reason="journal/waived-cells.md")
 @pytest.mark.parametrize("seed", [5570014, 5570020])
 def test_a_source_whose_cell_turns_blind_is_never_cleared(seed):
     """Rain blinds the cell of one. That of the other stays open, and is marginal."""

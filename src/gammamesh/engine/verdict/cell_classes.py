@@ -317,11 +317,6 @@ class CellClasses:
         if self.is_lost:
             self.lost_cell = int((2 * is_lost + is_blind_land).argmax())
 
-    def find_waived(self) -> Flags:
-        """Return the cells that their detectors class as slow, but that `demote` has made blind."""
-        is_waived: Flags = self._has_margin & (self.predicted > self._classes)
-        return is_waived
-
     def _get_reported_classes(self) -> NDArray[np.uint8]:
         """A cell stays blind while a source that arrived in its blind time may still be there."""
         is_untested = self._state.untested_cells

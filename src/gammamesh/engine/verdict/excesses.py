@@ -78,10 +78,7 @@ def _add_excesses(
 
 
 class ExcessTest:
-    """`has_open_excess`: in the newest test, in rain, an unverified cell reached OPEN_NATS.
-
-    A cell that is open only by a little needs just LOWER_NATS, because a source may be why.
-    """
+    """`has_open_excess`: in the newest test, in rain, an unverified cell reached OPEN_NATS."""
 
     def __init__(
         self,
@@ -127,8 +124,7 @@ class ExcessTest:
         points = np.array([(cell.x_m, cell.y_m) for cell in state.open_cells])
         is_unverified[table.find_cells(points.reshape(-1, 2))] = True
         if fit.get_wetness() > baselines.MAX_WETNESS:
-            max_nats = np.where(classes.find_waived(), LOWER_NATS, OPEN_NATS)
-            self.has_open_excess = bool((nats > max_nats)[:, is_unverified].any())
+            self.has_open_excess = bool((nats[:, is_unverified] > OPEN_NATS).any())
         memory.excess_items = _add_excesses(
             self._geometry,
             memory.excess_items,

@@ -2,26 +2,34 @@
 
 After a shower or a gap, drift can leave a marginal cell too little information for an exclusion,
 and rain can make it blind. `clear` does not wait for such a cell. But a source also keeps a cell
-open, so it is waived only while the newest counts do not favor a source of the target strength.
+open, so in dry weather it is waived only while the newest counts do not favor a target source.
+
+In rain, many cells have next to no information, and chance favors a source in some. The test is
+then on all waived cells together. Their likelihood ratios, summed and divided by the number of land
+cells, are the odds of a source in one of them. If `clear` needs odds of at most p, one test passes
+a source at a random position in the region with a probability of at most p.
 """
+
+import math
 
 import numpy as np
 
 from gammamesh.engine.arrays import Flags
 from gammamesh.engine.background.history import Fit
 from gammamesh.engine.background.readings import PAGE_S
+from gammamesh.engine.detection.hypotheses import sum_logs
 from gammamesh.engine.parameters import PARAMETERS
 from gammamesh.engine.state.structures import EngineState
 from gammamesh.engine.verdict.cell_classes import CellClasses
 from gammamesh.engine.verdict.coverage import CellTable
-from gammamesh.engine.verdict.excesses import EXCESS_PERIOD_S, LOWER_NATS, ExcessTest
+from gammamesh.engine.verdict.excesses import EXCESS_PERIOD_S, ExcessTest
+
+MAX_WET_ODDS = 0.015
+"""[tuned] The odds p. Halving them costs 3 points of `clear` in rain (journal/waived-cells.md)."""
 
 
 class OpenCellTest:
-    """`is_withholding`: the counts favor a target source in a cell that `clear` would waive.
-
-    In rain that takes LOWER_NATS, because its errors favor one in some cell for much of a shower.
-    """
+    """`is_withholding`: the counts leave a source too likely in the cells that `clear` waives."""
 
     def __init__(self, cells: CellTable, state: EngineState, excesses: ExcessTest) -> None:
         self._cells, self._state, self._excesses = cells, state, excesses
@@ -43,8 +51,6 @@ class OpenCellTest:
         is_waived = (is_open[is_due].any(axis=0) | is_standing) & ~classes.is_required
         # An old baseline has gained drift, so it only continues a test that withholds `clear`.
         max_dry_s = np.inf if self.is_withholding else PARAMETERS.history_s
-        is_wet = fit.get_wetness() > PARAMETERS.dry_field
-        min_nats = LOWER_NATS if is_wet else 0.0
         self.is_withholding = False
         if is_waived.any():
             nats, _ = self._excesses.compare_cells(
@@ -53,7 +59,12 @@ class OpenCellTest:
                 lambda marginal: table.measure_target_nats(marginal, 0.0),
                 max_dry_s,
             )
-            self.is_withholding = bool((nats[:, is_waived] > min_nats).any())
+            cell_nats = nats[:, is_waived].max(axis=0, initial=-np.inf)
+            if fit.get_wetness() > PARAMETERS.dry_field:
+                max_sum = MAX_WET_ODDS * max(table.is_land.sum(), 1)
+                self.is_withholding = sum_logs(cell_nats) > math.log(max_sum)
+            else:
+                self.is_withholding = bool(cell_nats.max() > 0)
 
     def _find_standing_cells(self) -> Flags:
         """Return the cells that have an open onset before the verified time."""
