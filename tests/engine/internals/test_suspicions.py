@@ -2,8 +2,12 @@
 
 import math
 
-from gammamesh.engine.background.changes import Change, ChangeKind
+import numpy as np
+import pytest
+
+from gammamesh.engine.background.changes import Change, ChangeKind, build_transient
 from gammamesh.engine.detection.change_detector import ChangeDetector
+from gammamesh.engine.incidents.lifecycle import Incident, State, Suspicion
 from gammamesh.model.decision import Cause, Reason, Verdict
 from gammamesh.model.status import DetectorFault
 from tests.engine.builders.suspicions import (
@@ -69,3 +73,22 @@ def test_a_quarantine_does_not_move_the_suspicion_of_a_source():
     monitor._review.quarantines.add(44, DetectorFault.HIGH, site.end_s - 100, 2.0)
     suspicions.update([], fit)
     assert suspicions.get_newest()[:2] == (point, Cause.POSSIBLE_SOURCE)
+
+
+@pytest.mark.parametrize(("strength_cps", "verdict"), [(0, Verdict.CLEAR), (3.5, Verdict.ALARM)])
+def test_a_suspicion_is_tested_on_the_counts_after_a_past_source(strength_cps, verdict):
+    """A backfill can give the past source a later end than the suspicion's onset has."""
+    site = SyntheticSite(900)
+    point = site.points[44] + (10, 8)
+    site.add_source(point, strength_cps, START_S + 350)
+    monitor = site.create_monitor(counts := site.draw_counts())
+    monitor.add_counts(START_S, counts[START_S:])
+    monitor.advance(START_S + 200)
+    excess_cps = 15 * monitor.review.geometry.compute_responses(np.array([point]))[0]
+    monitor._state.add_change(build_transient(tuple(point), excess_cps, (START_S, START_S + 370)))
+    onset = START_S, START_S + 100
+    suspicion = Suspicion(tuple(point), Cause.POSSIBLE_SOURCE, onset, START_S + 480)
+    incident = Incident(state=State.SUSPECT, since_s=monitor.time_s, suspicion=suspicion)
+    monitor._state.incidents.append(incident)
+    verdicts = [decision.verdict for decision in monitor.advance(site.end_s - 1)]
+    assert verdicts[:2] == [Verdict.UNDECIDED, verdict]

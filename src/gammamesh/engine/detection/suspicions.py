@@ -122,9 +122,25 @@ class Suspicions:
             hold_s = MIN_HOLD_S if onset[0] >= fit.edges_s[0] else PARAMETERS.slow_deadline_s
             is_due = last_s + hold_s <= self._state.time_s
             if is_due and (
-                self._is_misfit(point, onset) or self._verifier.is_excluded(fit, point, onset)
+                self._is_misfit(point, onset)
+                or self._verifier.is_excluded(fit, point, self._widen_onset(point, onset))
             ):
                 self._end(incident)
+
+    def _widen_onset(self, point: Point, onset: Span) -> Span:
+        """Return `onset`, extended to the end of each source near `point` that stayed beyond it.
+
+        The counts after an onset must exclude a source, and those of such a stay cannot.
+        """
+        ends_s = (
+            change.end[1]
+            for change in self._state.changes.values()
+            if change.kind is ChangeKind.SOURCE
+            and change.end is not None
+            and math.dist(change.point, point) < self._reach_m
+            and change.start[0] <= onset[1]
+        )
+        return onset[0], max([onset[1], *ends_s])
 
     def _is_misfit(self, point: Point, onset: Span) -> bool:
         """Return whether a standing source near `point` arrived within `onset`.
