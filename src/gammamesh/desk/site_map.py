@@ -12,6 +12,7 @@ from gammamesh.desk.geography import Geography
 from gammamesh.importers.projection import WGS84, build_transformer, parse_crs
 from gammamesh.model.errors import InputError
 from gammamesh.model.site import Bounds
+from gammamesh.runtime.clock import SiteClock
 
 Point = tuple[float, float]
 
@@ -35,6 +36,7 @@ class SiteMap(Struct, kw_only=True):
     has_exercise_controls: bool
     has_webhook: bool
     speed: float
+    clock: SiteClock
     target_strength_cps: float
     reference_distance_m: float
     link_bytes_per_s: float

@@ -49,6 +49,7 @@ def encode_site_map(desk: Desk) -> bytes:
         has_exercise_controls=desk.options.exercise_path is not None,
         has_webhook=desk.webhook is not None,
         speed=desk.clock.speed,
+        clock=desk.clock,
         target_strength_cps=config.detection.target_strength_cps,
         reference_distance_m=config.detection.reference_distance_m,
         link_bytes_per_s=config.radio.bytes_per_s,

@@ -87,10 +87,14 @@ export const resources = new ResourceCache(notifyChange);
 export const getOverviewAgeS = () => Math.abs(Date.now() - state.updateTime) / 1000;
 export const getUnixTime = () => state.overview.unix_time + getOverviewAgeS();
 
-/** Convert site time, which need not be Unix time in a demo or replay, to Unix time. */
-export function convertSiteTime(timeS) {
-  const { unix_time, site_time_s } = state.overview;
-  return Math.round(unix_time + (timeS - site_time_s) / state.site.speed);
+/** Convert site time, which need not be Unix time in a demo or replay, as `SiteClock` does. */
+export function convertSiteTime(timeS, clock = state.site.clock) {
+  const { speed, site_origin_s, unix_origin_s, previous } = clock;
+  return Math.round(
+    previous && timeS < site_origin_s
+      ? Math.min(convertSiteTime(timeS, previous), unix_origin_s)
+      : unix_origin_s + (timeS - site_origin_s) / speed,
+  );
 }
 
 export const sleep = (delayMs) => new Promise((resolve) => setTimeout(resolve, delayMs));
