@@ -6,6 +6,7 @@ from gammamesh.consensus import limits
 from gammamesh.consensus.messages import (
     Append,
     FetchReply,
+    FetchRequest,
     Probe,
     SnapshotChunk,
     Status,
@@ -136,3 +137,9 @@ def test_a_leader_answers_pings_with_one_broadcast():
     group.run_for(limits.PROBE_ANSWER_INTERVAL_S + 0.1)
     assert not list_transmitted(group, Status)
     assert [sender for sender, _ in group.transmitted].count(leader) == 1
+
+
+def test_a_restarted_follower_fetches_a_short_gap_too():
+    group, _, (returning, _) = start_group()
+    restart_after(group, [returning], 2)
+    assert group.run_until(lambda: list_transmitted(group, FetchRequest), 5)

@@ -58,12 +58,14 @@ class FetchClient:
         self._unanswered_count += self._send_request([rank], SnapshotRequest(*progress), now)
         return True
 
-    def request_entries(self, receiver: LogReceiver, leader_rank: int, now: float) -> None:
-        """Start for a long gap, and go on until it is filled."""
+    def request_entries(
+        self, receiver: LogReceiver, leader_rank: int, is_caught_up: bool, now: float
+    ) -> None:
+        """Start for a long gap, or for any of a catch-up, and go on until it is filled."""
         if receiver.snapshot_progress is not None:
             return
         gaps = receiver.list_gaps()
-        min_count = 1 if self._is_fetching else limits.MIN_FETCHED_ENTRY_COUNT
+        min_count = 1 if self._is_fetching or not is_caught_up else limits.MIN_FETCHED_ENTRY_COUNT
         self._is_fetching = count_members(gaps) >= min_count
         if self._is_fetching:
             ranks = [rank for rank in self._contacts.times if rank != leader_rank]
