@@ -47,3 +47,11 @@ def test_the_state_after_a_long_walk_is_small_and_gives_no_further_incident():
     decisions = restored.advance(site.end_s - 1)
     assert list_incidents([last, *decisions]) == list_incidents([last])
     assert not decisions[-1].sources
+
+
+def test_the_state_after_ninety_visits_is_small():
+    site = SyntheticSite(1800)
+    points = [(39 * x, 39 * y) for x in (1, 5, 9) for y in (1, 9, 5)]
+    for index, onset_s in enumerate(np.linspace(START_S + 50, START_S + 1700, 90).astype(int)):
+        site.add_source(points[index % len(points)], 20, onset_s, onset_s + 60)
+    assert len(site.replay()[0].export_compact_state()) < MAX_STATE_BYTES

@@ -1,4 +1,4 @@
-"""A region with a majority stays confirmed while its other nodes return."""
+"""A region with a majority stays confirmed while its other nodes return, and they catch up."""
 
 from random import Random
 
@@ -63,3 +63,21 @@ def test_a_region_does_not_stop_again_after_its_followers_have_returned():
     cluster.run_for(50)
     times_s = [time_s for time_s in cluster.checker.regions[0].commit_times_s if time_s > restart_s]
     assert np.diff(times_s).max() < 5
+
+
+def test_an_empty_node_catches_up_in_300_s_after_twelve_outages_on_lossy_links():
+    cluster, random = start_cluster(seed=2, loss_fraction=0.1), Random(2)
+    for _ in range(3):
+        plant_source(cluster, random, strength_cps=10)
+    addresses = [node.address for node in cluster.nodes[0]]
+    for _ in range(12):
+        links = cluster.cut_links(addresses, addresses)
+        cluster.run_for(60)
+        cluster.environment.cut_links -= links
+        cluster.run_for(15)
+    cluster.run_for(10)
+    leader = wait_for_leader(cluster)
+    follower = next(node for node in cluster.nodes[0] if node is not leader)
+    follower.replace_disk(None)
+    follower.start()
+    assert cluster.run_until(lambda: follower.replica.is_caught_up, 300)

@@ -48,6 +48,8 @@ _LONG_TERM_BITS = 8
 _DEPARTURE_STEP = 2.0**-5
 _LIVE_BITS, _ENDED_BITS, _VARIANCE_BITS = 8, 5, 3
 """In a compact state an excess keeps 0.4%, or 3% once it has ended, and its variance 12%."""
+_BASELINE_BITS = 12
+"""A baseline's rate keeps 0.02%, and its variance 3%."""
 _POSITION_STEP_M = 2.0**-3
 """Of the position of a change, or of an ended track."""
 _PASSAGE_STEP, _BOUND_STEP_CPS, _BOUND_BITS = 0.4, 0.5, 2
@@ -158,6 +160,9 @@ def round_excesses(state: EngineState) -> None:
             change.passage = np.array([totals[0], _round_mantissas(totals[1], _BOUND_BITS)])
             bounds_cps = _round_to_step(change.excess, _BOUND_STEP_CPS)
             change.excess = _round_mantissas(bounds_cps, _BOUND_BITS)
+    for baseline in state.baselines:
+        baseline.rows[::2] = _round_mantissas(baseline.rows[::2], _BASELINE_BITS)
+        baseline.rows[1::2] = _round_mantissas(baseline.rows[1::2], _ENDED_BITS)
     state.scene.rejections = [item for item in state.scene.rejections if item.suspect]
     state.scene.components = [
         replace(

@@ -408,8 +408,10 @@ class Verifier:
     def _find_cause(self, fit: Fit, index: int, cell: int) -> Cause:
         return self._describe_cells(fit, index, np.array([cell]))[0].cause
 
-    def advance_verified_time(self, fit: Fit, min_age_s: int = PARAMETERS.history_s) -> None:
-        """Commit the oldest bins that are verified, or never will be."""
+    def advance_verified_time(
+        self, fit: Fit, min_age_s: int = PARAMETERS.history_s, forced_end_s: int = -1
+    ) -> None:
+        """Commit the oldest bins that are verified, or never will be, or end by `forced_end_s`."""
         state, count = self._state, 0
         while count < len(state.limits) - (FINE_PAGE_COUNT if min_age_s else 1):
             end_s = state.edges_s.item(count + 1)
@@ -421,7 +423,7 @@ class Verifier:
             is_open = (state.limits[count] > self._cells.target_cps) & (self.classes.predicted > 0)
             cells = is_open.nonzero()[0]
             if len(cells) or self.classes.is_lost:
-                if self._is_verifiable(fit, count, cells):
+                if end_s > forced_end_s and self._is_verifiable(fit, count, cells):
                     break
                 known = {(cell.x_m, cell.y_m, cell.change_id): cell for cell in state.open_cells}
                 for cell in self._describe_cells(fit, count, cells):
