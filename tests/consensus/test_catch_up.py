@@ -120,6 +120,17 @@ def test_a_snapshot_continues_after_an_election(is_reelected):
     assert count_chunk_bytes(group) < 1.15 * group.snapshot_bytes
 
 
+def test_an_entry_that_is_lost_during_a_snapshot_is_fetched_before_its_end():
+    group, leader, empty = start_snapshot_transfer()
+    group.cut_links, first_index = {(leader, empty)}, group.nodes[leader].last_position.log_index
+    group.run_for(2)
+    group.cut_links.clear()
+    group.run_for(8)
+    receiver = group.nodes[empty].receiver
+    assert receiver.snapshot_progress is not None
+    assert all(receiver.get_payload(first_index + offset) for offset in range(4))
+
+
 def test_a_new_leader_sends_its_own_snapshot_if_the_former_one_is_dead():
     group, leader, empty = start_snapshot_transfer()
     group.kill(leader)

@@ -62,8 +62,6 @@ class FetchClient:
         self, receiver: LogReceiver, leader_rank: int, is_caught_up: bool, now: float
     ) -> None:
         """Start for a long gap, or for any of a catch-up, and go on until it is filled."""
-        if receiver.snapshot_progress is not None:
-            return
         gaps = receiver.list_gaps()
         min_count = 1 if self._is_fetching or not is_caught_up else limits.MIN_FETCHED_ENTRY_COUNT
         self._is_fetching = count_members(gaps) >= min_count

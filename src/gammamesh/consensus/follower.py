@@ -69,6 +69,7 @@ class LogReceiver:
         self._hint_index: int | None = None
         """That of the `Reject` in the last answers, if entries can fill its gap."""
         self._snapshot_checksum: int = earlier._snapshot_checksum if earlier else 0
+        self._snapshot_index: int = earlier._snapshot_index if earlier else 0
         self._snapshot_data: bytes = earlier._snapshot_data if earlier else b""
         self._early_chunks: dict[int, bytes] = {}
         """By offset: those that have arrived behind a gap in `_snapshot_data`."""
@@ -96,17 +97,20 @@ class LogReceiver:
         self._snapshot_data, self._early_chunks = b"", {}
 
     def list_gaps(self) -> tuple[Interval, ...]:
-        """Return the first runs of missing entries, unless they exceed the buffer."""
+        """Return the first runs of missing entries after any snapshot, if the buffer has room."""
         if self._hint_index is None or self._leader_last is None:
             return ()
-        after_index, last_index = self._hint_index, self._leader_last.log_index
+        after_index = max(self._hint_index, self._snapshot_index * bool(self._snapshot_data))
+        last_index = self._leader_last.log_index
+        if last_index - after_index > MAX_BUFFERED_ENTRY_COUNT:
+            return ()
         gaps: list[Interval] = []
         while len(gaps) < MAX_FETCHED_GAP_COUNT and (
             gap := self._find_gap(after_index, last_index)
         ):
             gaps.append(gap)
             after_index = gap[1]
-        return tuple(gaps) if last_index - self._hint_index <= MAX_BUFFERED_ENTRY_COUNT else ()
+        return tuple(gaps)
 
     def get_payload(self, log_index: int) -> Payload | None:
         item = self._buffer.get(log_index)
@@ -171,7 +175,10 @@ class LogReceiver:
         log = self._log
         if not self._matches(chunk.position):
             if chunk.checksum != self._snapshot_checksum:
-                self._snapshot_checksum = chunk.checksum
+                self._snapshot_checksum, self._snapshot_index = (
+                    chunk.checksum,
+                    chunk.position.log_index,
+                )
                 self.discard_snapshot()
             self._early_chunks[chunk.offset] = chunk.data
             for offset in sorted(self._early_chunks):

@@ -14,7 +14,7 @@ from gammamesh.consensus.transfer import SnapshotSource, SnapshotTransfer
 from gammamesh.consensus.types import Snapshot
 from gammamesh.model.reading import LogPosition
 
-SNAPSHOT_COST_FACTOR = 2.0
+SNAPSHOT_COST_FACTOR = 1.5
 """Entries may cost more than a snapshot: two replicas send them, and they fill the archive."""
 
 
