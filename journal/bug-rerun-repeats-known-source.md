@@ -12,4 +12,6 @@ The first part of the walk was then still listed as a past source until the back
 seconds that have not arrived, loses the source there, and calls it complete. Such a source now waits while a listed passage of about its strength could have come from it through
 untested seconds. **Cost.** A second source that fits all of that alarms when the backfill has filled those seconds, or after 3 minutes.
 
+**Still open.** A source that crosses several regions within an outage gets an id in each that sees no second of another's listing (`tests/engine/test_outage_schedules.py`). That is a further alarm, and no miss.
+
 **Tests.** `tests/engine/test_repeated_past_sources.py`, and `false-clear` seed 2001136 for the third row.

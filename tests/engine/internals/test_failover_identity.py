@@ -81,3 +81,12 @@ def test_a_corrected_listing_of_a_past_source_is_not_repeated():
         track.state, track.ended_s = TrackState.ENDED, replica.state.time_s
     add_past_track(replica, estimate, 870, 900)
     assert not any(decision.sources for decision in run_reviews(replica, 30))
+
+
+def test_a_neighbors_past_source_that_ended_between_two_reviews_is_not_repeated():
+    replica = BackfilledReplica(build_empty_state(GEOMETRY.slot_count, 1020))
+    estimate = build_estimate((380.0, 200.0))
+    for sources in ((convert_to_source(estimate, "2-9", 870, 900),), ()):
+        replica.incidents.neighbors.queue_report(2, sources, 0)
+    add_past_track(replica, estimate, 870, 900)
+    assert not any(decision.sources for decision in run_reviews(replica, 30))

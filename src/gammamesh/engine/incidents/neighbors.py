@@ -118,9 +118,15 @@ class Neighbors:
         return min((item[0] for item in self._queue), default=NEVER_S)
 
     def dequeue_due_reports(self) -> bool:
-        """Move the reports that are due into `reports`. Return whether there was one."""
+        """Move the reports that are due into `reports`. Return whether there was one.
+
+        With sparse reviews, a source can be listed and end between two. It counts as ended.
+        """
         time_s = self._state.time_s
-        due = {region: sources for due_s, region, sources in self._queue if due_s <= time_s}
+        items = [(region, sources) for due_s, region, sources in self._queue if due_s <= time_s]
+        due = dict(items)
+        listed = {source.incident for sources in due.values() for source in sources}
+        self._ended += [s for _, sources in items for s in sources if s.incident not in listed]
         self.reports |= due
         self._queue = [item for item in self._queue if item[0] > time_s]
         return bool(due)

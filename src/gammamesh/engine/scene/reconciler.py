@@ -429,7 +429,10 @@ class Reconciler:
             (is_cause and source.has_arrived) or self._confirmation.is_confirmed(result, source)
         ):
             return False
-        if not is_cause and self._tracker.is_only_in_backfill(joint.signal, start, fit):
+        if not is_cause and (
+            self._tracker.is_only_in_backfill(joint.signal, start, fit)
+            or self._tracker.has_left(source.point, joint.signal, fit)
+        ):
             return False
         if host := self._find_host(result, source, lost):
             return get_key(host) not in kept and self._report_rise(host, joint, start, fit)

@@ -19,7 +19,7 @@ from gammamesh.engine.detection.motion import MotionTest
 from gammamesh.engine.detection.paths import CELL_SPACINGS
 from gammamesh.engine.detection.quarantine import Quarantines
 from gammamesh.engine.geometry import Geometry
-from gammamesh.engine.incidents.association import GRACE_S
+from gammamesh.engine.incidents.association import GRACE_S, is_beyond_site
 from gammamesh.engine.incidents.evidence import NORMAL_95
 from gammamesh.engine.pacing import offer_pause
 from gammamesh.engine.parameters import PARAMETERS
@@ -97,7 +97,7 @@ class MoverTracker:
         self._paths = TrackPaths(geometry, history, tracker.changes, priors)
 
     def add_moving_track(self, course: Course, fit: Fit) -> Track:
-        if self._is_beyond_site(course.point):
+        if is_beyond_site(self._geometry, course.point):
             course = self._rewind_course(course)
         estimate = assume_estimate(self._geometry, course.point, course.strength_cps)
         track = self._tracker.create_track(estimate, course.since_s, course.time_s - 1)
@@ -421,11 +421,6 @@ class MoverTracker:
         shares = self._tracker.compute_read_shares(course.point, first_s, course.time_s)
         return course.time_s - int(np.argmax(shares[::-1].clip(max=READ_SHARE)))
 
-    def _is_beyond_site(self, point: Point) -> bool:
-        """Return whether `point` is outside the bounds, and in no neighbor's area."""
-        is_own = self._geometry.own[self._tracker.list_nearest_slots(point)[0]]
-        return bool(is_own) and self._geometry.get_distance_outside_m(point) > 0
-
     def _rewind_course(self, course: Course) -> Course:
         """Return `course` as of its last second among the region's detectors, if it has one."""
         margin_m = self._geometry.spacing_m / 2
@@ -439,4 +434,4 @@ class MoverTracker:
         is_new = self._state.time_s <= track.found_s + GRACE_S and track.citation is not None
         is_late = track.last_s < track.found_s - STEP_S
         is_inside = self._geometry.get_distance_outside_m(track.estimate.point) <= 0
-        return is_new and is_late and is_inside and self._is_beyond_site(estimate.point)
+        return is_new and is_late and is_inside and is_beyond_site(self._geometry, estimate.point)

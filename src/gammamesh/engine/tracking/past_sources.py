@@ -182,7 +182,8 @@ class PastSources:
         keys = []
         if known is not None:
             state.tracks.remove(known)
-            keys = self._withdraw_changes(known, span[0])
+            first_s = min([span[0], *(change.start[1] for change in changes)])
+            keys = self._withdraw_changes(known, first_s)
             if known.citation and known.citation.first_s < span[0] and finding.origin:
                 best = max(best, known, key=lambda track: track.estimate.statistic)
         live = finding.incident.live_track if finding.is_complete else None

@@ -220,6 +220,24 @@ class Tracker:
         window = self._meter.measure_total([], fit, start_s, fit.end_s, min(first_s, start_s))
         return compute_absence_nats(window, signal) < -PARAMETERS.exclusion_nats
 
+    def has_left(self, point: Point, signal: Floats, fit: Fit) -> bool:
+        """Return whether a source left `point` in a gap, and the counts exclude half of `signal`.
+
+        The scene can fit a stay whose steps it cannot date as a source that a shadow cancels.
+        """
+        ends_s = [
+            change.end[1]
+            for change in self._state.changes.values()
+            if change.kind is ChangeKind.SOURCE and change.end and change.end != change.start
+            if change.end[1] - change.end[0] > PAGE_S
+            if math.dist(change.point, point) < self._geometry.spacing_m
+        ]
+        if not ends_s or max(ends_s) > fit.end_s - LATE_S:
+            return False
+        first_s = max(*ends_s, fit.end_s - WINDOW_S)
+        window = self._meter.measure_total([], fit, first_s, fit.end_s, min(ends_s))
+        return compute_absence_nats(window, signal / 2) >= PARAMETERS.exclusion_nats
+
     def find_start(self, estimate: Estimate, fit: Fit, default: Span) -> Span:
         """Return when the counts show `estimate` to have arrived, or `default` if they do not."""
         excess = predict_excess(self._geometry, estimate)
