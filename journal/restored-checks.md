@@ -17,9 +17,9 @@ stays if it checks something more. Deleting the newer forms would have lost the 
 | WT4 | The history checker beside traffic | babae610 | No rule exempts traffic; see below. | |
 | WT5 | Simulation: a status agrees with the log | 403338d6 | A lost log excuses nothing. | No violation in the even seeds 0 to 452, of which 7 lose a log |
 | WT6 | Simulation: the sites of even seeds | 67e386b7 | Every seed has its spread nodes and links again. An even seed also runs with central nodes. | All recorded seeds pass in both forms. |
-| WT7 | A snapshot at 10% loss | 2342a656 | 120 s, beside the test of eight seeds | Expected failure: 127 s |
-| WT8 | Backfill on a full transmitter | e93e3a1d | 1,500 B in 60 s, beside 290 B | Expected failure |
-| WT9 | A status while commits lag | 1bd8a94d | 50 s from the start, beside 35 s once `clear` | Expected failure |
+| WT7 | A snapshot at 10% loss | 2342a656 | 120 s, beside the test of eight seeds | Passes, since a follower keeps the chunks behind a gap ([catch-up](catch-up-from-all-peers.md)) |
+| WT8 | Backfill on a full transmitter | e93e3a1d | 1,500 B in 60 s, beside 290 B | Passes ([entries under loss](entries-under-loss.md)) |
+| WT9 | A status while commits lag | 1bd8a94d | 50 s from the start, beside 35 s once `clear` | Passes (the same) |
 | WT10 | A 4 km fence in one region | d392568d | The deleted test, beside that of a planned part | Expected failure, as in 0.4.0 |
 | WT11 | Burst loss on a fence | 67e386b7 | 60 detectors with the default placement | Expected failure: p90 13 s, against 6 |
 | WT12 | A peer restarts during a replacement | a97bc97e | The deleted test, beside that of a reload | Expected failure, as in 0.4.0 |

@@ -37,12 +37,14 @@ def test_readings_between_two_clock_faults_keep_their_seconds(errors_s):
 
 @pytest.mark.xfail(raises=AssertionError, reason="journal/bug-drifting-leader-clock.md")
 def test_an_oscillator_that_suddenly_runs_20_percent_fast_keeps_its_node_within_2_s():
-    cluster = start_cluster()
-    allow_wrong_time(cluster)
-    cluster.run_for(75)
-    node, step_s = cluster.nodes[0][0], 1 / TICKS_PER_S
-    ramp_clocks(cluster, {node.address: step_s}, step_s / 0.2, is_drift=True)
-    assert not cluster.run_until(lambda: abs(node.get_time_error_s()) > 2, 30)
+    """The error depends on the time until the next sample, so the drift starts at three phases."""
+    for start_s in 75, 82, 89:
+        cluster = start_cluster()
+        allow_wrong_time(cluster)
+        cluster.run_for(start_s)
+        node, step_s = cluster.nodes[0][0], 1 / TICKS_PER_S
+        ramp_clocks(cluster, {node.address: step_s}, step_s / 0.2, is_drift=True)
+        assert not cluster.run_until(lambda node=node: abs(node.get_time_error_s()) > 2, 30)
 
 
 @pytest.mark.xfail(raises=AssertionError, reason="journal/bug-second-stamped-twice.md")
