@@ -84,13 +84,8 @@ def test_a_standing_source_without_an_alarm_is_never_cleared():
     assert "clear over a standing source" not in [item.metric for item in findings.violations]
 
 
-BELOW_THRESHOLD = pytest.mark.xfail(
-    raises=AssertionError, reason="journal/bug-suspected-source-in-rain-missed.md"
-)
-
-
 @pytest.mark.timeout(3000)
-@pytest.mark.parametrize("seed", [2000405, 2000537, pytest.param(5570017, marks=BELOW_THRESHOLD)])
+@pytest.mark.parametrize("seed", [2000405, 2000537, 5570017])
 def test_each_suspected_source_in_a_learned_shower_alarms(seed):
     ground_truth, layout = VARIANTS[(seed + seed // 4) % 4]
     findings = run_seed("weather-delay", ground_truth, SiteLayout(layout), seed)[0].findings

@@ -45,6 +45,9 @@ Before the deadline the model's errors are still small, so that much misfit coun
 RISE_WINDOW_S, MIN_RISE = 140, 1.5 * PARAMETERS.dry_field
 """[physics] Rain is rising while the field gains this much in this long."""
 
+FULL_CHANGE_SHARE = 0.5
+"""[tuned] Of the highest wetness: the change from which rain's alarm threshold applies in full."""
+
 MAX_SPREAD_RATIO = 0.25
 """[tuned] Of a shower's peak. A field with a wider spread cannot be extrapolated."""
 
@@ -162,10 +165,8 @@ class AlarmTest:
         candidate, departure_shortfall = self.split_departures(candidate)
         thresholds, nats = self._thresholds, candidate.nats
         is_wet, age_s = _is_wet(candidate, fit), candidate.count_seconds(fit)
-        alarm, corroboration = (
-            thresholds.get_alarm(age_s, is_wet=is_wet),
-            thresholds.get_corroboration(age_s),
-        )
+        alarm = self._compute_alarm_threshold(candidate, fit)
+        corroboration = thresholds.get_corroboration(age_s)
         # Two sources fit a group better than one, so they must beat its whole statistic.
         group_nats = candidate.group_nats + GROUP_NATS * self._is_next_pulse(candidate, fit)
         nats[Hypothesis.FAULT] = max(nats[Hypothesis.FAULT], group_nats)
@@ -173,8 +174,9 @@ class AlarmTest:
         earlier = float(fit.weathers[fit.find_bin(fit.end_s - RISE_WINDOW_S), smoother.PEAK])
         if fit.get_wetness() - earlier > MIN_RISE:
             nats[Hypothesis.FAULT] -= RAIN_RELIEF_NATS
-        elif is_wet and age_s <= DEADLINE_S:
+        elif is_wet:
             nats[Hypothesis.FAULT] -= WET_RELIEF_NATS
+        nats[Hypothesis.FAULT] -= thresholds.get_fault_relief(age_s)
         burst_nats = compute_burst_nats(candidate, fit)
         nats[Hypothesis.FAULT] = float(np.logaddexp(nats[Hypothesis.FAULT], burst_nats))
         inflation = 1.0
@@ -191,6 +193,32 @@ class AlarmTest:
         if excess >= 0 and source_nats >= inflation * alarm:  # too slow for every review
             source_nats += min(candidate.contrast.measure_truncation(candidate.template), 0)
         return source_nats - inflation * alarm, excess
+
+    def _compute_alarm_threshold(self, candidate: Candidate, fit: Fit) -> float:
+        """Return the alarm threshold, which rises with age only as far as the rain has changed.
+
+        An error in a response makes a step only while the rain rises or decays. A known source's
+        errors grow in any rain.
+        """
+        thresholds, age_s = self._thresholds, candidate.count_seconds(fit)
+        is_wet = _is_wet(candidate, fit)
+        if not is_wet or self._is_beside_source(candidate):
+            return thresholds.get_alarm(age_s, is_wet=is_wet)
+        if age_s <= PARAMETERS.slow_deadline_s:  # a faint source's evidence levels off by then
+            age_s = min(age_s, DEADLINE_S)
+        peaks = fit.weathers[candidate.bin_index :, smoother.PEAK]
+        share = min(float(np.ptp(peaks) / (FULL_CHANGE_SHARE * peaks.max() + 1e-9)), 1.0)
+        wet_nats = share * (thresholds.get_alarm(age_s, is_wet=True) - thresholds.alarm)
+        return max(thresholds.alarm + wet_nats, thresholds.get_alarm(0, is_wet=True))
+
+    def _is_beside_source(self, candidate: Candidate) -> bool:
+        """Return whether a known source stands within PATCH_REACH of `candidate`."""
+        return any(
+            change.kind is ChangeKind.SOURCE
+            and change.end is None
+            and math.dist(change.point, candidate.point) < PATCH_REACH * self._geometry.spacing_m
+            for change in self._history.state.changes.values()
+        )
 
     def _is_next_pulse(self, candidate: Candidate, fit: Fit) -> bool:
         """Record a group's rise. Return whether it is young, and repeats an earlier one there.
@@ -259,13 +287,7 @@ class AlarmTest:
 
         No fault or weather does that, and overloaded counters need not have a source's shape.
         """
-        is_known = any(
-            change.kind is ChangeKind.SOURCE
-            and change.end is None
-            and math.dist(change.point, candidate.point) < PATCH_REACH * self._geometry.spacing_m
-            for change in self._history.state.changes.values()
-        )
-        if is_known or candidate.count_seconds(fit) <= BURST_S:
+        if self._is_beside_source(candidate) or candidate.count_seconds(fit) <= BURST_S:
             return False
         rates_cps, variances = fit.predict_rates(known_s=candidate.onset[0])[:2]
         # A detector that returns from a drop to its own background has not doubled.

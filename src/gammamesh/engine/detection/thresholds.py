@@ -62,10 +62,18 @@ class Thresholds(NamedTuple):
         """Return by how much a source must beat its competitors `age_s` after its onset.
 
         Under a fault that margin drifts down, so a constant threshold would spend most of the
-        budget in the first seconds. This one spends it near the deadline instead.
+        budget in the first seconds. This one spends it near the deadline instead. It rises again,
+        because a shower's side fits its model ever worse.
         """
         boundary = float(np.interp(age_s, _BOUNDARY_AGES_S, _BOUNDARY_OFFSETS))
         return self.corroboration + boundary + self.offset
+
+    def get_fault_relief(self, age_s: int) -> float:
+        """Return the late rise of `get_corroboration`, which does not apply against a fault.
+
+        The bound on a fault's false alarms holds for a constant threshold at all ages together.
+        """
+        return self.get_corroboration(age_s) - self.get_corroboration(min(age_s, DEADLINE_S))
 
 
 def compute_thresholds(layout: RegionLayout, config: DetectionConfig) -> Thresholds:
