@@ -11,7 +11,7 @@
 - **A wrong lead:** In 7 of 8 traced cases the other detectors' mean squared z was 0.3 to 0.9, which suggested that the model's errors are too wide, and should be scaled to it. Over whole regions they are not:
   in the learned showers of those 24 sites, the mean squared z of a step was 0.52 to 2.0, about 0.95 in the median. The traced figure leaves out the largest term and allows for the source's scatter. Scaling to it would only add false alarms.
 - **What binds:** Of 10 traced misses in a learned shower, 8 stall at 14 to 27 nats, where rain's threshold is 23 to 32. Two have over 45 nats, but tie with a faulty detector. Only a tenth to a half of a step's variance is counting noise by then.
-  [The thresholds](rain-thresholds.md) are what keeps showers from alarming, so they stay. Each of these sources was suspected at its position.
+  [The thresholds](rain-thresholds.md) are what keeps showers from alarming, so they stayed until [the test was closed](closing-the-alarm-test.md), which removed a quarter of such misses. Each of these sources was suspected at its position.
 - **The oracle** (`campaign scorecard --parts weather-delay=24 --first-seed 5100000`, at 74c31528) alarms within 90 s on 72 of 96 sources in rain, after it or after a gap, and the engine on 75. It misses 6, the engine 11, and 0.4.0 14.
-- **Test:** `test_each_suspected_source_in_a_learned_shower_alarms` in `tests/known_issues/test_campaign_seeds.py`, an expected failure for 5570017. One of its four sources is suspected within 90 s and has no alarm, where the oracle takes 30 s.
+- **Test:** `test_each_suspected_source_in_a_learned_shower_alarms` in `tests/known_issues/test_campaign_seeds.py`, whose seed 5570017 now passes. One of its four sources was suspected within 90 s and had no alarm, where the oracle takes 30 s.
   In the 28 seeds from 5570000, 4 of 28 sources in a learned shower have no alarm, with this engine and with 0.4.0.

@@ -42,7 +42,6 @@ FAILING_SEEDS = {
     "standing": "2000017 2000038",
     "false-alarm": "2000005 2000012 2000019 3000186 3601064",
     "false-clear": "2000049 2000445 2001261",
-    "simultaneous": "3622004",
     "moving": "3622001",
     "removal": "3640012",
     "container": "3532000",
@@ -73,7 +72,7 @@ def test_seed_has_no_violation(kind, seed):
 
 
 def test_three_sources_that_pass_for_a_faulty_group_are_listed():
-    """The seed fails only because one of them had first shared an incident with the others."""
+    """One of them may first share an incident with the others."""
     findings = run_seed("simultaneous", "composed", SiteLayout("harbor"), 3622004)[0].findings
     assert {item.metric for item in findings.violations} <= {"second id of a standing source"}
 
