@@ -1,0 +1,32 @@
+"""A resume whose only reachable record is erased by a rollback that no node can detect."""
+
+import pytest
+
+from gammamesh.consensus.limits import LOG_GAP_TERM_JUMP
+from tests.region.test_log_gap import lose_copies, start_cluster
+
+
+class AcknowledgedLossError(Exception):
+    """Tells the known loss from a failure of the set-up."""
+
+
+@pytest.mark.xfail(raises=AcknowledgedLossError, reason="journal/bug-rollback-hides-resume.md")
+def test_the_return_of_a_resumed_log_that_nobody_saw_loses_no_acknowledged_reading():
+    cluster = start_cluster()
+    unaware, rolled_back, resumed = cluster.nodes[0]
+    record, image = cluster.checker.regions[0], rolled_back.database.export_image()
+    lose_copies(cluster, unaware, rolled_back)
+    cluster.run_for(45)
+    assert cluster.desks[0].resume_region(0)
+    assert cluster.run_until(lambda: record.highest_term > LOG_GAP_TERM_JUMP, 30, interval_s=0.02)
+    witnesses = [*(desk.address for desk in cluster.desks), *cluster.detectors.plans]
+    cluster.cut_links(witnesses, [rolled_back.address, resumed.address])
+    assert cluster.run_until(lambda: record.entries[-1].term > LOG_GAP_TERM_JUMP, 60)
+    lose_copies(cluster, resumed, rolled_back, image)
+    unaware.start()
+    assert cluster.run_until(lambda: record.entries[-1].term < LOG_GAP_TERM_JUMP, 60)
+    cluster.run_for(60)
+    resumed.start()
+    cluster.run_for(90)
+    if record.abandoned_keys - record.readings.keys():
+        raise AcknowledgedLossError
