@@ -17,7 +17,13 @@ import typer
 from gammamesh.cli.simulate import map_seeds, print_table
 from gammamesh.consensus.messages import decode_message, split_generations
 from gammamesh.evaluation.simulation.measurements import Samples
-from gammamesh.evaluation.simulation.storm import FAULT_END_S, FAULT_START_S, Storm, StormSpec
+from gammamesh.evaluation.simulation.storm import (
+    FAULT_END_S,
+    FAULT_START_S,
+    SCORING_METHODS,
+    Storm,
+    StormSpec,
+)
 from gammamesh.model.address import get_desk_address, is_desk, is_detector, is_replica
 from gammamesh.protocol.codec.desk_messages import decode_replica_message
 from gammamesh.protocol.codec.frame import MESSAGE
@@ -133,7 +139,7 @@ def measure_phase(storm: Storm, phase: str, duration_s: int) -> Rates:
 
 
 def disable_engine() -> None:
-    for name in ("add_halo_readings", "follow_readings", "take_over", "catch_up", "score"):
+    for name in SCORING_METHODS:
         setattr(Scorer, name, lambda *_: [])
 
 

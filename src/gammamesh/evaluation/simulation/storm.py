@@ -25,6 +25,8 @@ DISTRICT_RADIUS_M, TRAVELER_COUNT, TRAVELER_INTERVAL_S = 260, 12, 22
 HOTSPOT_CPS = 2000
 SETTLING_S = 15
 """After the start of the fault, for the elections. Readings get as long to commit at the end."""
+SCORING_METHODS = "add_halo_readings", "follow_readings", "take_over", "catch_up", "score"
+"""Without these methods of `Scorer`, a storm has no decisions and takes a tenth of the time."""
 
 
 class StormSpec(NamedTuple):

@@ -43,8 +43,8 @@ MIN_BACKLOG_S = 30
 """A live detector that still has to deliver this many consecutive seconds withholds `clear`."""
 FRESH_LINK_FRACTION = 0.85
 BACKFILL_LINK_FRACTION = 0.7
-MIN_BACKFILL_FRACTION = 0.4
-"""Bulk data keeps the transmitter busy, so backfill does not wait for it to be idle."""
+MIN_BACKFILL_FRACTION, CATCH_UP_BACKFILL_FRACTION = 0.4, 0.25
+"""Bulk data and a catch-up keep the transmitter busy, so backfill does not wait until it idles."""
 CATCH_UP_LINK_FRACTION = 0.42
 MAX_UNAPPLIED_LINK_FRACTION = 3.0
 """A confirmation round queues behind the unapplied entries, so they age the evidence twice."""
@@ -343,7 +343,7 @@ class Appender:
                 self._propose_decisions(tail, now)
 
     def _take_backfill(self, time_s: int, fresh: PackedReadings, now: float) -> PackedReadings:
-        """Take as much as delays neither fresh counts nor a follower's catch-up."""
+        """Take what fresh counts leave. During a follower's catch-up, share that with it."""
         states = self._raft.get_replica_states(now)
         is_catching_up = ReplicaState.CATCHING_UP in states
         backlog_bytes = max(
@@ -356,8 +356,9 @@ class Appender:
         )
         fraction = CATCH_UP_LINK_FRACTION if is_catching_up else BACKFILL_LINK_FRACTION
         fraction -= backlog_bytes / self._budget.link_bytes_per_s
-        has_priority = not (is_catching_up or self._budget.pending.count_fresh(time_s))
-        min_bytes = has_priority * MIN_BACKFILL_FRACTION * self._budget.link_bytes_per_s
+        min_fraction = CATCH_UP_BACKFILL_FRACTION if is_catching_up else MIN_BACKFILL_FRACTION
+        has_priority = not self._budget.pending.count_fresh(time_s)
+        min_bytes = has_priority * min_fraction * self._budget.link_bytes_per_s
         return self._budget.take_backfill(time_s, fraction, fresh, min_bytes)
 
     def _count_waiting_bytes(self, peer: int, now: float) -> float:

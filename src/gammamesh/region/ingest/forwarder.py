@@ -112,6 +112,7 @@ class Forwarder:
         has_backlog = is_entry_full and fresh.shape[1] >= budget.detector_count
         if has_backlog or radio.get_backlog_bytes(leader, Priority.FRESH):
             return
+        can_send_backfill = not radio.get_backlog_bytes(leader, Priority.BACKFILL)
         if fresh.size:
             self._send_fresh(leader, tail, fresh[:, :MAX_UNLOGGED_COUNT], log_time, now)
         if (floors := pack_floors(pending.take_floors(tail.time_s))).size:
@@ -123,7 +124,7 @@ class Forwarder:
             readings = pending.take_backfill(tail.time_s, MAX_HELD_COUNT)
             self._waiting_backfill.append(_BackfillBlock(readings, now))
         self._remove_logged_backfill(tail, now)
-        if not radio.get_backlog_bytes(leader, Priority.BACKFILL):
+        if can_send_backfill:
             timeout_s = BACKFILL_TIMEOUT_S + 2 * BACKUP_DELAY_S * is_backup
             self._forward_stalled_backfill(leader, tail, now - timeout_s, now)
 
