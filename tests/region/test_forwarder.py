@@ -63,7 +63,7 @@ def test_unlogged_readings_take_under_two_thirds_of_a_self_contained_block():
             (late if reading[0] % 8 == time_s % 8 else readings).append(reading)
         ledger.append_packed(time_s, pack_readings(readings), [])
         decoder.record_ledger(ledger)
-        payload = encode_unlogged(ledger, pack_readings(late))
+        payload = encode_unlogged(ledger, pack_readings(late + late[:1]))
         assert unpack_readings(decoder.decode_readings(payload)) == late
         sizes.append((len(payload), len(encode_recent(RecentBlock(time_s, pack_readings(late))))))
     coded_bytes, block_bytes = np.sum(sizes[20:], axis=0)

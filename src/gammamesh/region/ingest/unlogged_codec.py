@@ -7,7 +7,7 @@ than half of what it does in a self-contained block. A message starts with that 
 from collections import deque
 
 from gammamesh.model.errors import ProtocolError
-from gammamesh.protocol.codec.packed import NO_READINGS, PackedReadings
+from gammamesh.protocol.codec.packed import NO_READINGS, PackedReadings, drop_duplicates
 from gammamesh.region.log.entries import is_reading_entry
 from gammamesh.region.log.received_ranges import CHECKSUM_BYTES, ReceivedRangeIndex
 
@@ -15,8 +15,9 @@ KEPT_LEDGER_COUNT = 16
 
 
 def encode_unlogged(ledger: ReceivedRangeIndex, readings: PackedReadings) -> bytes:
-    """`ledger` awaits all `readings`, and is not changed."""
-    return ledger.compute_checksum() + ledger.copy().append_packed(ledger.time_s, readings, [])
+    """`ledger` is not changed. A reading that `readings` repeats is sent once."""
+    data = ledger.copy().append_packed(ledger.time_s, drop_duplicates(readings), [])
+    return ledger.compute_checksum() + data
 
 
 class UnloggedDecoder:
