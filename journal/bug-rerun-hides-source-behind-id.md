@@ -13,6 +13,7 @@ regions under random outages, backfills in pieces, restarts from checkpoints, fa
 | A source of 22 cps had no alarm, and its region ended `clear`. | The rerun inherited a neighbor's source, 300 m away. Its first refit slid to the new source. A finding kept its inherited incident wherever it went, and that incident had ended. | A standing finding joins an incident only if that was published at its position. Otherwise it is a suspect like any other. |
 | A source took the id of one that stood 178 m away at the same time. | The region had gone down after one report, so the other source seemed to have stayed for a second, and then to have driven off. | Only a moving track continues a source that was never seen to move. That replaced the rule for silent neighbors. A neighbor's ended source also updates a known incident. |
 | Each election repeated a closed alarm. | The first listing was 52 m off. Its correction cited earlier seconds, so the engines kept the first as the newest, and took their own findings for corrections. | A better estimate at another position replaces the known one. A past track is compared with every published stay, whatever the state of that incident's track. |
+| With that fixed, the script failed again: two elections listed a source 45 m from its right listing. | A follower's rerun had lacked the halo. Its poorer estimate passed for a correction, but did not replace the known one. | A poorer estimate with the same onset, which the listed source explains, is that source. A listing that reopens an id is always remembered. |
 | A region that replayed its log repeated a neighbor's past alarm. | That source was listed and ended between two of its sparse reviews, and only the newest report counted. | A skipped report's sources count as ended ones. |
 | A follower published the onset of an earlier id's source. | It gave that id's track to the new one. | The track takes the logged onset. |
 | A source that arrived in an outage was listed again as a past one. | Its onset was dated at the start of the gap, so a rerun saw it "leave" there. | A pause needs a source that the rerun has seen before it. |

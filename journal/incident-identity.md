@@ -39,6 +39,28 @@ Each was traced:
 
 None of these differences is significant, and the aim of 1% is not reached.
 
+## Sources that follow a lost one
+
+A port has too few such pairs for a rate, so they were drawn directly: a source of 6 to 40 cps at 1.4 to 6 m/s, and a second one of 0.55 to 1.8 times its strength.
+
+| Option | Result |
+|---|---|
+| A higher threshold for all continuations | Not adopted. Wrong pairs had 1.6 to 6.4 nats and right ones 2.9 to 8.4. |
+| No continuation once the course leads out of the site | Adopted, but in 10 of 22 shared ids one path had turned around beyond the detectors. A track that drives back in therefore gets a new id too. |
+| A source that detectors would have seen must keep its course and speed | It lost a source that parks on its course, which a test requires. It may now stop after a third of the gap. |
+| A refit that moves a located source by over two spacings must explain it as its fringe | Adopted. In a port, a new source of 3.5 cps had jumped 190 m to a patient, and was unlisted for over 100 s. |
+
+160 fresh seeds from 6873000. A pair counts if both sources were listed.
+
+| Pairs with one id | 52a4625e | New |
+|---|---|---|
+| A vehicle enters where another has just left | 34 of 39 | 3 of 39 |
+| A source appears near one that vanished 15 to 120 s before | 12 of 40 | 6 of 40 |
+| The same, but it moves | 21 of 39 | 14 of 39 |
+| One source that is hidden for 8 to 45 s, and should keep its id | 37 of 37 | 36 of 37 |
+
+A source that turns unseen behind shielding, or leaves the site and returns, now gets a second id.
+
 ## Still open
 
 A faint source that arrives within a lost walker's reach, and is found within seconds, takes that id (`tests/engine/test_ids_beside_movers.py`). So does a source that

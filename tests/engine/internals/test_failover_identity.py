@@ -90,3 +90,20 @@ def test_a_neighbors_past_source_that_ended_between_two_reviews_is_not_repeated(
         replica.incidents.neighbors.queue_report(2, sources, 0)
     add_past_track(replica, estimate, 870, 900)
     assert not any(decision.sources for decision in run_reviews(replica, 30))
+
+
+@pytest.mark.parametrize(("first_s", "expected_count"), [(870, 0), (890, 1)])
+def test_a_poorer_estimate_of_a_past_source_is_listed_only_for_another_onset(
+    first_s, expected_count
+):
+    """It is 45 m from the neighbor's. A replay finds it again, and does not list it twice."""
+    replica = BackfilledReplica(build_empty_state(GEOMETRY.slot_count, 1020))
+    estimate = build_estimate((395.0, 200.0))._replace(strength_cps=40.0, statistic=6000.0)
+    for sources in ((convert_to_source(estimate, "2-9", 870, 910),), ()):
+        replica.incidents.neighbors.queue_report(2, sources, 0)
+    fringe = estimate._replace(point=(350.0, 200.0), strength_cps=10.0, statistic=50.0)
+    listed_count = 0
+    for _ in range(2):
+        add_past_track(replica, fringe, first_s, 900)
+        listed_count += any(decision.sources for decision in run_reviews(replica, 30))
+    assert listed_count == expected_count

@@ -189,8 +189,8 @@ class Incidents:
                 self._registry.follow_record(incident, source, listed, fit)
                 incident.acceptance_key = None
                 self._apply(incident, Event.CONFIRMED)
+            incident.remember_source(source, is_opening=incident.record is None)
             incident.record = source
-            incident.remember_source(source)
             self._update_reference(incident, source)
             listed.append(incident)
         # A merge can leave a report without its incident.

@@ -169,10 +169,17 @@ class IncidentRegistry:
             if source is None or incident.state is State.MERGED or is_revisable:
                 continue
             is_covered = track.last_s <= self._find_departure_s(incident, source) + SETTLING_S
-            is_covered &= association.is_located(self._geometry, track, source)
+            is_located = association.is_located(self._geometry, track, source)
+            is_covered &= is_located or self._is_listed_fringe(track, source)
             if is_covered and self._is_same_stay(incident, source, track):
                 return incident
         return None
+
+    def _is_listed_fringe(self, track: Track, source: Source) -> bool:
+        """Return whether `track` is a poorer estimate of `source`, as from a rerun without halo."""
+        is_coincident = abs(track.first_s - source.onset_s) <= ONSET_ERROR_S
+        is_poorer = track.estimate.statistic < source.statistic and not track.is_companion
+        return is_coincident and is_poorer and self.is_explained(track, source)
 
     def may_precede_mover(self, suspect: Incident) -> bool:
         """Return whether a backfill may yet join the past track of `suspect` to a listed passage.

@@ -143,11 +143,15 @@ class Incident(Struct, eq=False, kw_only=True, omit_defaults=True, weakref=True)
     def live_track(self) -> Track | None:
         return self.track if self.track and self.track.state is not TrackState.ENDED else None
 
-    def remember_source(self, source: Source) -> None:
-        """`source` replaces one from newer readings only if it corrects a standing position."""
+    def remember_source(self, source: Source, *, is_opening: bool = False) -> None:
+        """`source` replaces one from newer readings only if it corrects a standing position.
+
+        A record that `is_opening` the incident always does, or each leader would publish it anew.
+        """
         known = self.source or source
         distance_m = math.dist((source.x_m, source.y_m), (known.x_m, known.y_m))
-        is_correction = distance_m > source.radius_m and source.statistic > known.statistic
+        is_correction = distance_m > source.radius_m
+        is_correction &= is_opening or source.statistic > known.statistic
         is_correction &= not (source.is_moving or self.moving_source)
         if is_correction or source.last_s >= known.last_s:
             self.source = source
