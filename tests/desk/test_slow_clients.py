@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import io
+import itertools
 import math
 import socket
 import tracemalloc
@@ -110,7 +111,9 @@ def test_connections_without_a_request_displace_no_stream(desk, open_client, mon
 
 
 def test_six_downloads_of_16_mb_that_read_steadily_are_not_cut_off(monkeypatch):
-    monkeypatch.setattr(backpressure, "time", mock.Mock(monotonic=lambda: 0.0))
+    monkeypatch.setattr(
+        backpressure, "time", mock.Mock(monotonic=itertools.count(0, 0.001).__next__)
+    )
 
     async def send_file(scope, receive, send):
         await send({"type": "http.response.body", "body": bytes(16_000_000)})
