@@ -30,6 +30,9 @@ CONVERGED_NATS, CONVERGED_SHARE, STALLED_NATS = 0.5, 0.08, 0.1
 """[tuned] A fit ends once a step is expected to gain less than the first and changes no scale by
 more than the second, or has gained less than the third."""
 
+UNEVEN_SCATTER_SHARE = 0.015
+"""[tuned] The tolerance of an uneven source's scatter, which the z of any peak in it depends on."""
+
 COMPONENTS_PER_FIT = 8
 """[spec] A fit of more components counts as several, in proportion to its cost."""
 
@@ -254,7 +257,8 @@ def _absorb_components(
 
 def _has_same_scales(one: Component, other: Component) -> bool:
     ratios = one.scatter_sd / other.scatter_sd, one.beam_sd / other.beam_sd
-    return all(abs(ratio - 1) < CONVERGED_SHARE for ratio in ratios)
+    shares = UNEVEN_SCATTER_SHARE if other.is_uneven else CONVERGED_SHARE, CONVERGED_SHARE
+    return all(abs(ratio - 1) < share for ratio, share in zip(ratios, shares, strict=True))
 
 
 def fit_scene(

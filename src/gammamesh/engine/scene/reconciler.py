@@ -91,6 +91,10 @@ FITS_PER_S, BURST_FIT_COUNT = 4, 2000
 TRACK_FITS_PER_S = 1
 """[spec] The budget is at least this much for each track, so that no number of them exhausts it."""
 
+SEARCH_FIT_COUNT = 6
+"""[spec] A search's window, peaks and estimates cost about this many fits. `fit_count` includes
+that, because a rerun is paced by it."""
+
 MIN_RISE_RATIO = 1.2
 """[physics] Traffic changes the mean of a source by less."""
 
@@ -159,22 +163,12 @@ class Reconciler:
         is_changed, rises_s = self._review_sources(fit, max(times_s, default=0))
         times_s += [c.changed_s for c in state.scene.components if c.kind is Kind.SOURCE]
         interval_s = INTERVAL_SHARE * (fit.end_s - max(times_s, default=-NEVER_S))
-        if not self._has_open_rise():
-            interval_s = max(interval_s, MIN_AGE_S)  # no source that arrives meanwhile can be added
         for rise_s in rises_s if times_s else ():
             rise_interval_s = max(INTERVAL_SHARE * (fit.end_s - rise_s), URGENT_INTERVAL_S)
             interval_s = min(interval_s, rise_interval_s)
         state.scene.due_s = state.time_s + int(np.clip(interval_s, MIN_INTERVAL_S, MAX_INTERVAL_S))
         self._reviewed, self._reviewed_s = self._list_stays(), state.time_s
         return is_changed
-
-    def _has_open_rise(self) -> bool:
-        """Return whether a young rise lacks a track, or a rival leads the source of a track."""
-        scene, first_s = self._state.scene, self._state.time_s - MIN_AGE_S / INTERVAL_SHARE
-        candidates = [*scene.components, *filter(None, (item.suspect for item in scene.rejections))]
-        return any(
-            c.margin_nats < 0 if c.key else c.changed_s > first_s for c in candidates if c.has_risen
-        )
 
     def measure_end_odds(self, track: Track, fit: Fit) -> float | None:
         """Return the odds that the source of `track` has left, or None if the scene cannot tell."""
@@ -389,7 +383,7 @@ class Reconciler:
             result.scene, search.is_complete = [], False
         result.scene = restore_keys(result.scene, tracks, self._spacing_m)
         stored.components, stored.rejections = result.scene, search.rejections
-        self.fit_count += window.work.fit_count
+        self.fit_count += window.work.fit_count + SEARCH_FIT_COUNT
         fits_per_s = max(FITS_PER_S, TRACK_FITS_PER_S * len(tracks))
         stored.busy_s = max(stored.busy_s, fit.end_s) + window.work.fit_count / fits_per_s
         return search, result
