@@ -42,6 +42,7 @@ FAILING_SEEDS = {
     "standing": "2000017 2000038",
     "false-alarm": "2000005 2000012 2000019 3000186 3601064",
     "false-clear": "2000049 2000445 2001261",
+    "simultaneous": "3622004",
     "moving": "3622001",
     "removal": "3640012",
     "container": "3532000",

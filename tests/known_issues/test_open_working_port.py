@@ -1,8 +1,6 @@
-"""An open issue on the working port: the misfit of a strong source's path stands as a source."""
+"""On the working port, the misfit of a strong source's path can stand as a source."""
 
 import dataclasses
-
-import pytest
 
 from gammamesh.evaluation.composed.campaigns import GROUND_TRUTHS, compose_scenario
 from gammamesh.evaluation.composed.crowded_sites import Mistake, measure_crowded_site
@@ -12,9 +10,8 @@ from gammamesh.evaluation.composed.timeline import Timeline
 from gammamesh.simulator.composed.sites import SiteLayout
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="journal/working-port.md")
 def test_a_patient_who_stops_beside_cargo_leaves_no_wrong_incident():
-    """From 2,064 s on, 13 cps are listed 50 m from a patient of 89 cps and cargo of 33 cps."""
+    """From 2,064 s on, 13 cps fit the counts 50 m from a patient of 89 cps and cargo of 33 cps."""
     scenario = compose_scenario("working-port", SiteLayout("harbor"), 5_060_019)
     scenario, findings = dataclasses.replace(scenario, end_s=2100), Findings()
     trace = run_scenario(scenario, GROUND_TRUTHS["fixed"])
