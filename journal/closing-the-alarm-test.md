@@ -43,6 +43,20 @@ At 3.8 faults a week in 20,000 detectors, 12% of them in rain and a tenth shared
 
 The lower thresholds in rain were measured only without other sources, so a peak within 6 spacings of a standing source keeps the old one, as do the scene and the passages.
 
+## Result on fresh seeds
+
+`campaign compare --reference 52a4625e --first-seed 6864000 --parts weather-delay=20,long-gap=8`. The candidate also has that day's changes to the scene and the paths. No difference is significant.
+
+| Sources | Before | Now | Oracle |
+|---|---|---|---|
+| In rain or a gap: missed of 80 | 13 | 12 (8 to 25%) | 9 |
+| The same: alarm within 90 s and 25 m | 59 | 60 | 57 |
+| Arrived in an outage of 2 hours with a first shower: missed of 16 | 7 | 7 | 6 |
+| The same, dry: missed of 16 | 1 | 0 | 0 |
+
+The storm's 200 threats were also replayed one at a time, without traffic or other threats, with the old and the new thresholds. Within 90 s, 100 and 103 alarm, and by the end 115 and 119. The old ones were
+run only where the new alarm took 32 s or more, and were otherwise given its result. The replay with traffic had found 92, so other sources cost that storm more threats than the thresholds did.
+
 ## What failed
 
 * **The margin of 90 s against every rival.** One of 120 grazing showers then alarmed, at an age of 308 s. A shower's side is only approximately one of the tested shapes, so its margin still rises.
