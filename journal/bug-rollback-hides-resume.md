@@ -10,7 +10,7 @@ voids the witnesses, so its log replaces theirs. The readings that were acknowle
 `docs/consensus.md` excepts a rollback with an unreachable replica if an operator has resumed the region, so this needs three faults and an operator. It is as old as the resume.
 
 **The checker** took the branch with the highest term for the log, and so reported the desk's first decision of the recovered log as out of order. It now follows the recovered
-log if a rollback was hidden, the lost branch is past a resume, and nobody has seen it. Every other case is checked as before.
+log if a rollback was hidden, the lost branch is past a resume, and nobody has seen it. It follows the resumed log again once a node has returned with it and is elected. Every other case is checked as before.
 
 **Not built.** A desk could store that it has requested a resume, and report that as a witness. But a request that no replica has accepted must not void the other witnesses,
 so the desk would first need the replica's tagged answer, and the replica would have to wait for its storage.
