@@ -32,3 +32,5 @@ That wait guards against a rolled-back disk, and is no limit of the radio.
 A catch-up from both peers would halve the time in which this can happen, and leave the bound above as it is. Meanwhile the region reads `undecided`, and the detectors keep their readings.
 
 **Test.** `tests/region/test_lagging_follower.py`; the kill 12 s after the return is expected to fail.
+
+**With a [catch-up from all peers](catch-up-from-all-peers.md),** the kill 12 s after the return delays commits by 10 to 20 s, against 20 to 30 s before (seeds 6810200 to 6810207, no loss). The test is still expected to fail.

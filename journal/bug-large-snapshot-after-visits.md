@@ -31,3 +31,12 @@ Only the last fits, and it was not adopted. A node of release 2287582 could not 
 and the size would still grow with each source.
 
 **Tests.** `tests/engine/test_compact_state.py`; `tests/known_issues/test_open_snapshot.py` for what is open.
+
+## A bound
+
+The state still grew by 0.4 kB for each source of the last 30 minutes. A snapshot now keeps the 16 tracks that ended last, and commits the bins before them as if their time were up, so their unverified cells stay open.
+After 90 visits it fell from 35, 41 and 39 kB to 21, 26 and 21 kB (three seeds). The baselines of the open cells then took 7.8 kB, so they are rounded too; I measured only that the test's limit of 24 kB holds.
+The restored engines raised no alarm in 400 quiet seconds. A source of 3.5 cps after those alarmed in 93, 67 and 22 s, against 74, 41 and 22 s with the whole history. That cost needs a restored node to lead such a region.
+
+LZMA would save 30% of the unbounded state and 14% of the bounded one, and was not adopted. A snapshot now also [outlasts its leader's term](catch-up-from-all-peers.md), unless that node dies.
+Both tests of `tests/known_issues/test_open_snapshot.py` pass, and are in `tests/engine/test_compact_state.py` and `tests/region/test_returning_nodes.py`. Standing sources and the ledger's holes are not bounded by this.

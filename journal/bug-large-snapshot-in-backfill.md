@@ -21,4 +21,6 @@ So that choice is unproven. A transfer that outlasts a change of leader needs re
 
 **Not adopted.** LZMA saves 15% of the engine's state and 4% of the intervals, but the engine compresses its own state, which is also stored.
 
-**Tests.** `tests/known_issues/test_open_snapshot.py`, and the round trip in `tests/region/test_ledger.py`.
+That case has passed since the [catch-up from all peers](catch-up-from-all-peers.md).
+
+**Tests.** `tests/region/test_returning_nodes.py`, and the round trip in `tests/region/test_ledger.py`.
