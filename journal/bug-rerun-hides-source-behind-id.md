@@ -19,6 +19,21 @@ regions under random outages, backfills in pieces, restarts from checkpoints, fa
 | A source that arrived in an outage was listed again as a past one. | Its onset was dated at the start of the gap, so a rerun saw it "leave" there. | A pause needs a source that the rerun has seen before it. |
 | The engine raised an exception. | A late page that was newer than the tested seconds had a negative length. | Empty spans are not tested for a pause. |
 
+## Figures
+
+The fixes were made on the first 60 schedules from seed 6870000, so only the last column is fresh. It has no reference beside it, and its errors led to two more of the fixes above and in
+[the other file](bug-past-source-listed-as-present.md). No miss in 208 bounds that rate at 1.8% (95%), which does not show a lower rate than the reference's.
+
+| | 52a4625e, 60 schedules | The first fixes, the same 60 | d646a293, 70 fresh ones |
+|---|---|---|---|
+| Sources | 165 | 165 | 208 |
+| Missed | 1 | 0 | 0 |
+| Ids that two sources share | 1 | 0 | 1 |
+| Further ids that never merge | 8 | 2 | 7 |
+| Opened as present, over 45 s after the source left | 3 | 1 | 0 |
+| Still listed at the end | 1 | 0 | 1 |
+| Ids over 40 m from any source | 1 | 1 | 1 |
+
 ## Wrong guesses
 
 - That a slow leader lost the rerun. On busy cores alarms came up to 450 s late, because a leader with a backlog gives reruns no time, and a restart begins them anew. But none was lost that way.
