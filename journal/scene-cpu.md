@@ -42,6 +42,8 @@ on the loaded machine that seed takes 75 s, against 35 s at 0.4.0 (one run each)
 
 ## What stands in the way
 
+[A later change](scene-search-cpu.md) reduced the number of fits.
+
 The profile is flat now: no line has 4%. Of a seed, the scene is 35 to 40%, the moving sources 13 to 28%, the classifier 9 to 12% and the change test 8 to 11%. By `perf`, the interpreter and NumPy's
 own loops take two thirds of the time, and compiled kernels and BLAS a fifth. The next factor of 2 needs fewer fits or a search that is compiled as a whole:
 

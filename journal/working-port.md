@@ -111,4 +111,4 @@ What failed, and wrong guesses:
 
 On 44 fresh seeds from 5510000, 9ae4eaa has 21 wrong incidents in 58.7 region-hours: 0.36 an hour (95% bounds: 0.22 to 0.55), against 0.56 before and 0.30 for 0.4.0, each on other seeds. **So 0.4.0's level is not shown.**
 They are 8 duplicates, 6 stale, 4 misplaced and 3 ghosts. On the 43 seeds that the oracle finished, 284 of 344 threats alarm in time against its 291. The run was stopped for lack of CPU, short of the gate's 1,000 threats.
-The four that were traced were standing tracks beside a moving source, or left behind by one. `tests/known_issues/test_open_working_port.py` has such a case.
+The four that were traced were standing tracks beside a moving source, or left behind by one. `tests/known_issues/test_open_working_port.py` has such a case, which passes since [the scene's search changed](scene-search-cpu.md), for a reason that was not traced.
