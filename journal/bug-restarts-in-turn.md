@@ -15,7 +15,8 @@ stopped regions. A region whose two followers had returned stopped again for 20 
 
 **Results.** Simulated, restarts in turn fell from a mean of 67% to 24% on eight fresh seeds. Steps 2 and 3, with a short message using only its part of the share, took 29% to 23% on the seeds that I worked on.
 On real processes, the script passes on three seeds with 33, 34 and 38%, on a machine whose load slowed each start. Three earlier runs on overloaded cores gave 31, 38 and 64%. So 0.4.0's 22% is not shown on real processes.
-After both followers' return, `no_quorum` lasts 16.5 s at the median, against 31.5; one of eight seeds still has 34 s.
+The script of 3 of 7 nodes passes on its default seed, with 0 to 4% in four regions (50 to 73% before), and that of the second stop passed once.
+After both followers' return, the simulated `no_quorum` lasts 16.5 s at the median, against 31.5; one of eight seeds still has 34 s.
 
 **What remains.** The node that has run longest has the best log, so it leads, and it is the next to be killed. Each period is thus a failover of about 8 s until the next confirmation. The last confirmation is already 6 to 8 s old then,
 because both radios carry the catch-up and the mesh's re-routing. A node that has run for under about 4 s is no voter yet, and still waits for the witnesses.

@@ -9,10 +9,10 @@ voids the witnesses, so its log replaces theirs. The readings that were acknowle
 **Cause.** A recovery through the witnesses skips 4,096 terms to pass those that only silent nodes know. That does not pass a resume. The guarantee in
 `docs/consensus.md` excepts a rollback with an unreachable replica if an operator has resumed the region, so this needs three faults and an operator. It is as old as the resume.
 
-**The checker** took the branch with the highest term for the log, and so reported the desk's first decision of the recovered log as out of order. It now follows the recovered
-log if a rollback was hidden, the lost branch is past a resume, and nobody has seen it. It follows the resumed log again once a node has returned with it and is elected. Every other case is checked as before.
+**The checker** takes the branch with the highest term for the log, so it fails at the recovered log's first acknowledgement or decision. I first took that for its own error, and had it follow the recovered log.
+An independent reader found that it then booked the later loss as accepted, in every campaign: seed 6378 loses the acknowledged entries 233 to 265 of term 8,196. That change is reverted.
 
 **Not built.** A desk could store that it has requested a resume, and report that as a witness. But a request that no replica has accepted must not void the other witnesses,
 so the desk would first need the replica's tagged answer, and the replica would have to wait for its storage.
 
-**Test.** `tests/known_issues/test_open_hidden_resume.py` is expected to fail.
+**Tests.** `tests/known_issues/test_open_hidden_resume.py` has the seed and a scripted case. Both are expected to fail.

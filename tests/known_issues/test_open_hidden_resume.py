@@ -3,14 +3,20 @@
 import pytest
 
 from gammamesh.consensus.limits import LOG_GAP_TERM_JUMP
+from gammamesh.evaluation.simulation.campaign import run_placements
+from gammamesh.evaluation.simulation.records import InvariantError
 from tests.region.test_log_gap import lose_copies, start_cluster
 
-
-class AcknowledgedLossError(Exception):
-    """Tells the known loss from a failure of the set-up."""
+REASON = "journal/bug-rollback-hides-resume.md"
 
 
-@pytest.mark.xfail(raises=AcknowledgedLossError, reason="journal/bug-rollback-hides-resume.md")
+@pytest.mark.xfail(raises=AssertionError, reason=REASON)
+def test_seed_6378_keeps_the_promises():
+    flags = dict.fromkeys(["can_delay", "can_replace", "can_omit", "can_charge"], False)
+    assert not any(result.failure for result in run_placements(6378, **flags))
+
+
+@pytest.mark.xfail(raises=InvariantError, reason=REASON)
 def test_the_return_of_a_resumed_log_that_nobody_saw_loses_no_acknowledged_reading():
     cluster = start_cluster()
     unaware, rolled_back, resumed = cluster.nodes[0]
@@ -24,9 +30,6 @@ def test_the_return_of_a_resumed_log_that_nobody_saw_loses_no_acknowledged_readi
     assert cluster.run_until(lambda: record.entries[-1].term > LOG_GAP_TERM_JUMP, 60)
     lose_copies(cluster, resumed, rolled_back, image)
     unaware.start()
-    assert cluster.run_until(lambda: record.entries[-1].term < LOG_GAP_TERM_JUMP, 60)
-    cluster.run_for(60)
+    cluster.run_for(120)
     resumed.start()
     cluster.run_for(90)
-    if record.abandoned_keys - record.readings.keys():
-        raise AcknowledgedLossError

@@ -12,7 +12,7 @@ from gammamesh.evaluation.model_check.search import Bounds, Search
         Bounds(max_term=3, delayed_count=0, restart_count=0),
         Bounds(max_term=2, delayed_count=0, restart_count=1, rollback_count=1),
         Bounds(max_term=2, delayed_count=0, restart_count=0, proposal_count=1, has_references=True),
-        Bounds(max_term=2, delayed_count=0, restart_count=0, has_fetches=True),
+        pytest.param(Bounds(2, 0, 0, proposal_count=1, has_fetches=True), marks=pytest.mark.long),
     ],
 )
 def test_no_interleaving_loses_a_committed_entry(bounds):
