@@ -105,6 +105,7 @@ def test_an_empty_replica_gets_decisions_then_cited_then_newest_segments(loss_fr
     assert station.started_indexes == [128, 64, 278, 256, 192]
     # Two peers send at once, so under loss either may finish first.
     last_indexes = [write.segments[0].last_index for write in writes[-5:]]
+    assert {64, 128} <= set(last_indexes[:3])
     if not loss_fraction:
         assert (sorted(last_indexes[:2]), last_indexes[2:]) == ([64, 128], [278, 256, 192])
 
