@@ -64,6 +64,21 @@ Readings that the followers are known not to have heard add to the parity, which
 | Whole entries for 12 s after any peer's session (12 seeds of restarts in turn) | 29% unconfirmed against 25%, which is within the noise |
 | Limit a leader's archive repair to 70 B/s | Both peers together then missed the repair's own deadline. |
 
+## The live storm
+
+The independent test's script, unchanged: nine regions as processes, on its default seed, one run each. Other work loaded the machine in both of my runs.
+
+| | 0.5.0 | 80c8a09d | 2ead7d96 | Required |
+|---|---|---|---|---|
+| Unconfirmed, median / worst region | 20 / 61% | 2 / 16% | 2 / 16% | 5% in each |
+| Threats over 90 s, of 5 | 1 | 0 | 0 | 0 |
+| Old readings unacknowledged | 157,232 | 12,938 | 4,226 | 0 |
+| Regions with a lagging node | Not recorded | 2 | 1 | 0 |
+
+**It still fails.** The worst region in the last run is the busiest, whose node returns with an empty disk. The later columns include the changes to catch-up, the halo and decisions.
+Just before 80c8a09d, 16 simulated storms of one region with intact disks gave a leader 139 B/s while a node was away, without decisions, and a catch-up of 40 s at the median.
+I made no comparison of the final code on fresh seeds.
+
 ## What stands in the way
 
 - **The leader's 140 B/s.** With a node away it sends about 47 B/s of headers and tags, 55 of references, 13 of reports, 10 of the mesh and 5 of repairs, before any decision. A frame with a section
