@@ -34,6 +34,7 @@ Its figures and module names are those of its day, and the [manual](../README.md
 - [Detectors that rise together, with a quiet ring](detectors-that-rise-together.md)
 - [When an id continues](incident-identity.md)
 - [When `clear` may skip a cell that has not excluded an onset](waived-cells.md)
+- [An alarm test whose thresholds do not outrun the evidence](closing-the-alarm-test.md)
 
 ## Rain and faulty counters
 
@@ -61,6 +62,9 @@ Its figures and module names are those of its day, and the [manual](../README.md
 - [Keeping a status confirmed](desk-link.md)
 - [The mesh's share of a node's transmitter](mesh-acknowledgement-bytes.md)
 - [A full radio: where its bytes went](radio-overload.md)
+- [Getting each second into the log at 10% loss](entries-under-loss.md)
+- [The halo on a full radio](halo-updates.md)
+- [Decisions as differences](decisions-as-differences.md)
 
 ## Consensus and storage
 
@@ -76,6 +80,7 @@ Its figures and module names are those of its day, and the [manual](../README.md
 - [Archive repair](archive-repair.md)
 - [Auditing an alarm](audit.md)
 - [Recorded files of every release](recorded-release-files.md)
+- [Catch-up from all peers](catch-up-from-all-peers.md)
 
 ## Planning and input files
 
@@ -125,6 +130,9 @@ Its figures and module names are those of its day, and the [manual](../README.md
 - [A scoring lag that never ended](scoring-backlog.md)
 - [The slowest commands and routes](slowest-requests.md)
 - [The desk and its screens at a working port](desk-at-scale.md)
+- [The engine's work on a busy live node](busy-leaders.md)
+- [Fewer fits of the scene](scene-search-cpu.md)
+- [The desk's work for each change](desk-work-per-change.md)
 
 ## Testing
 
@@ -155,11 +163,13 @@ Most of these are fixed. The [known issues](../docs/known-issues.md#defects) lis
 - [An acceptance or its revocation missed a region](bug-acceptance-misses-a-region.md)
 - [A neighbor took an accepted source for one that had left](bug-accepted-source-withdrawn-by-neighbor.md)
 - [An alarm that opened during a drill was never sent as Actual](bug-alarm-after-drill-stays-exercise.md)
+- [An alarm hides the region's other suspects](bug-alarm-hides-suspects.md)
 - [A source that wrapped every counter was misplaced, or taken for a moving one](bug-all-counters-wrap.md)
 - [`audit` disputes a correct alarm beside a source that it does not list](bug-audit-beside-unlisted-source.md)
 - [`audit` disputed the strength of an intact alarm](bug-audit-subtracts-later-source.md)
 - [A backfill listed a departed source as present](bug-backfill-revives-departed-source.md)
 - [A strong source that came and went within one page of an outage never alarmed](bug-brief-past-source-missed.md)
+- [A brief source in an outage counted as an accepted one 64 m away](bug-brief-source-counts-as-neighboring-incident.md)
 - [Campaign seeds with a second id (open)](bug-campaign-seeds-of-tracks.md)
 - [One noisy long-term comparison ended the excess of a standing source](bug-chance-refutes-standing-source.md)
 - [A detector with another height or tube kept its background](bug-changed-detector-keeps-background.md)
@@ -177,6 +187,7 @@ Most of these are fixed. The [known issues](../docs/known-issues.md#defects) lis
 - [A 30 cps source tied with a ship's departure](bug-departure-deeper-than-its-cover.md)
 - [An alarm three borders from a very strong source was never merged (partly fixed)](bug-distant-fringe-not-merged.md)
 - [The engine added empty disturbances without end](bug-disturbance-livelock.md)
+- [The scene took a new source's slow drift for a second source (fixed)](bug-drift-as-second-source.md)
 - [An obstruction that arrived in rising rain alarmed as it left](bug-drop-in-rising-rain-alarms.md)
 - [An incident ended while its source still added 18 cps](bug-ending-fits-decaying-rain.md)
 - [A failover changes when a region is `clear` (partly fixed)](bug-extra-clear-after-failover.md)
@@ -186,6 +197,7 @@ Most of these are fixed. The [known issues](../docs/known-issues.md#defects) lis
 - [A target source far from every detector never alarms (open)](bug-faint-standing-source-never-alarms.md)
 - [A false peak in the calibration keeps a region `undecided` (open)](bug-false-calibration-peaks.md)
 - [A fault or a departing truck near a source's arrival was a second incident](bug-fault-taken-for-companion.md)
+- [A source beside a fence had a small circle on the wrong side](bug-fence-source-on-wrong-side.md)
 - [The error of a detector's first level turns open ground into a yard](bug-first-level-becomes-yard.md)
 - [A source that arrives just before a first shower can end as `signal_lost` (partly fixed)](bug-first-shower-ends-standing-source.md)
 - [A faint source that a first shower hides never alarmed (partly fixed)](bug-first-shower-source-never-alarms.md)
@@ -198,20 +210,26 @@ Most of these are fixed. The [known issues](../docs/known-issues.md#defects) lis
 - [A source that grew or decayed without a step was missed, cleared or misestimated](bug-gradual-source-missed.md)
 - [Small groups of counters, and one faulty detector in rain, can alarm (open)](bug-group-and-fault-steps-alarm.md)
 - [Counters that dropped together in the calibration learned their low level](bug-group-level-lost-in-calibration.md)
+- [Adding a district ended the alarm of a source that still stood in it](bug-handover-to-calibrating-region.md)
+- [One high counter ended the incident of a source that still stood](bug-high-counter-ends-standing-source.md)
 - [A high detector alarmed when a source arrived elsewhere](bug-high-detector-becomes-companion.md)
 - [A further source beside a known one was silent](bug-known-source-hides-further-rise.md)
+- [A brief source in a long scoring lag passed for a bursting counter](bug-lag-takes-brief-source-for-burst.md)
 - [An empty disk needed 10 minutes to catch up after many recent sources](bug-large-snapshot-after-visits.md)
 - [An empty disk catches up slowly after repeated outages](bug-large-snapshot-in-backfill.md)
 - [A source in the last readings of stopped counters never alarmed](bug-last-late-readings-never-cited.md)
+- [One late reading withholds `clear` for over half a minute](bug-late-reading-withholds-clear.md)
 - [A source in late readings got a second id](bug-late-readings-second-id.md)
 - [The review of a backfill blocked a replica for longer than the election timeout](bug-late-review-blocks-replica.md)
 - [A strong source got a second id after another arrived](bug-later-source-taken-for-cause.md)
+- [A live source took the id of a past visit, and did not sound](bug-live-source-joins-past-incident.md)
 - [A located source was replaced by one of 7,000 cps, 400 m away](bug-located-source-replaced.md)
 - [Some locations are over 25 m off, or outside their 95% circle (open)](bug-location-outside-its-bounds.md)
 - [Tests and gates were loosened when they failed](bug-loosened-tests.md)
 - [Lost information ended an excess or a suspicion, and `clear` preceded a pending test](bug-lost-information-as-exclusion.md)
 - [Counters that began to read low in an outage raised a false alarm in rain (partly fixed)](bug-low-counter-alarms-after-outage.md)
 - [`clear` kept its old limit after a revision lowered the target](bug-lowered-target-keeps-clear.md)
+- [Among over 20 standing sources, later ones alarmed late or never (fixed)](bug-many-sources-hide-later-ones.md)
 - [Many sources with one onset were taken for one source's fringe](bug-many-sources-taken-for-a-fringe.md)
 - [A merge silenced a second source beside a known one](bug-merge-undoes-count.md)
 - [A misdated removal of a calibration source opened an alarm at its empty position](bug-misdated-removal.md)
@@ -225,15 +243,20 @@ Most of these are fixed. The [known issues](../docs/known-issues.md#defects) lis
 - [A parked source's incident jumped to another source, and ended with it](bug-parked-incident-taken.md)
 - [A source that parks in a stack's shadow and weakens can end while it stands (partly fixed)](bug-parked-weakened-source-ends.md)
 - [A source that passed or parked took a standing source's incident, which then ended](bug-passing-source-takes-incident.md)
+- [An alarm from a backfill omitted readings that were already acknowledged](bug-past-alarm-omits-readings.md)
 - [A source that drove past in an outage hid another one (partly fixed)](bug-past-mover-masks-source.md)
 - [A source that drove past in an outage got several ids](bug-past-passage-second-id.md)
+- [A source that had left in an outage was listed as a faint present one](bug-past-source-listed-as-present.md)
 - [Sources that existed only in an outage were missed, or shared an id](bug-past-sources-missed.md)
+- [A moving source's path absorbed a shower](bug-path-absorbs-rain.md)
 - [Rain excluded a source in a container](bug-rain-excludes-contained-source.md)
 - [A source that weakened beside a stronger one ended while it stood](bug-remnant-beside-strong-source.md)
 - [A calibration source's removal erased the stacks around it, and each alarmed as it left](bug-removal-forgets-stacks.md)
 - [A source raised no alarm where one in the calibration had been removed](bug-removed-calibration-source.md)
 - [A repeated Idempotency-Key revived a revoked known source](bug-repeated-key-revives-registration.md)
 - [A strong source that replaced another 85 m away had two incidents](bug-replaced-source-leaves-ghost.md)
+- [A rerun gave a new source to an old incident, and nothing was published](bug-rerun-hides-source-behind-id.md)
+- [A rerun listed or subtracted a known source again](bug-rerun-repeats-known-source.md)
 - [After a resume, the acceptance that was sent again ended a later source's alarm](bug-resent-acceptance-ends-later-alarm.md)
 - [A restart revived an accepted border source](bug-restart-revives-accepted-source.md)
 - [Adjacent counters that restart with high counts alarm (mostly fixed)](bug-restarted-counters-alarm.md)
@@ -241,13 +264,18 @@ Most of these are fixed. The [known issues](../docs/known-issues.md#defects) lis
 - [Acknowledged readings of retired slots were never scored](bug-retired-slots-are-not-scored.md)
 - [Counts of one detector erased its region's calibration](bug-revised-counts-erase-calibration.md)
 - [Several strong sources got healthy detectors quarantined as `overloaded`](bug-ring-of-sources-as-overload.md)
+- [Trucks got the detectors of their road quarantined](bug-road-traffic-blinds-detectors.md)
 - [Nine failing seeds in a scorecard of 932 (open)](bug-scorecard-seeds-from-3640000.md)
 - [A second source replaced the first one's estimate with one up to 7 times too low](bug-second-source-spoils-estimate.md)
 - [A shielded source's scatter makes an `unverified` item](bug-shielded-source-makes-item.md)
 - [An unevenly shielded source was split into two misplaced incidents](bug-shielded-source-split.md)
 - [Sources with one onset were quarantined as a group, or vetoed each other](bug-simultaneous-sources-vetoed.md)
+- [A source that lifts one detector by less than its level is `clear`](bug-small-step-behind-walls-is-clear.md)
+- [A faint source was lost to an obstruction with its onset, or to a passer-by (fixed)](bug-source-beside-obstruction-not-added.md)
+- [A source between walls was quarantined away, and then `clear`](bug-source-between-walls-is-clear.md)
 - [A source kept recovered counters quarantined, and never alarmed](bug-source-keeps-counters-quarantined.md)
 - [A source never alarmed where the background was locally low](bug-source-on-low-background.md)
+- [A source that replaced another during an outage kept its id and its response](bug-source-replaced-in-outage.md)
 - [A source that arrived minutes after a calibration source's removal was late, missed or `clear`](bug-source-soon-after-removal.md)
 - [A detector beside a standing source was quarantined as a running total](bug-source-taken-for-running-total.md)
 - [A new source took the incident of a silent neighbor's source](bug-source-takes-id-of-silent-neighbor.md)
@@ -258,6 +286,7 @@ Most of these are fixed. The [known issues](../docs/known-issues.md#defects) lis
 - [A stack passed for a calibration source's removal, and alarmed as it left](bug-stack-taken-for-removal.md)
 - [Strong sources that arrived seconds apart left a ghost, or ended while they stood](bug-staggered-strong-sources.md)
 - [Late readings list a standing source again, as a past source (two causes fixed)](bug-standing-source-listed-as-past.md)
+- [A source in a street read 10 to 100 times too weak](bug-street-source-misplaced.md)
 - [A standing source's strength drifted over a day (not reproduced)](bug-strength-drifts-over-a-day.md)
 - [A region stayed `undecided`, without a location, after an acceptance](bug-strong-accepted-source.md)
 - [Strong sources that arrived together were one incident between them](bug-strong-sources-fitted-as-one.md)
@@ -265,6 +294,7 @@ Most of these are fixed. The [known issues](../docs/known-issues.md#defects) lis
 - [A suspect beside a hotspot could lose its position (not reproduced)](bug-suspect-loses-position.md)
 - [A suspected source in a shower has no alarm (open)](bug-suspected-source-in-rain-missed.md)
 - [A region stayed `undecided` where a source had left](bug-suspicion-outlasts-departed-source.md)
+- [A suspicion outlasts the past source that caused it](bug-suspicion-outlasts-past-source.md)
 - [A tide along the site's edge withheld `clear` for hours](bug-tide-withholds-clear.md)
 - [Two bursts on one cable passed for eight doubled detectors](bug-two-bursts-taken-for-doubling.md)
 - [Two standing sources in different regions shared one id](bug-two-sources-share-an-id.md)
@@ -274,25 +304,17 @@ Most of these are fixed. The [known issues](../docs/known-issues.md#defects) lis
 - [The verdict alternated for hours after any acceptance](bug-verdict-alternates-after-acceptance.md)
 - [Two weak false alarms in 3.7 city-weeks (one fixed)](bug-weak-false-alarms-in-long-runs.md)
 - [A wrong first estimate was never corrected](bug-wrong-estimate-becomes-final.md)
-- [An alarm hides the region's other suspects](bug-alarm-hides-suspects.md)
-- [A brief source in an outage counted as an accepted one 64 m away](bug-brief-source-counts-as-neighboring-incident.md)
-- [A source beside a fence had a small circle on the wrong side](bug-fence-source-on-wrong-side.md)
-- [Adding a district ended the alarm of a source that still stood in it](bug-handover-to-calibrating-region.md)
-- [One high counter ended the incident of a source that still stood](bug-high-counter-ends-standing-source.md)
-- [One late reading withholds `clear` for over half a minute](bug-late-reading-withholds-clear.md)
-- [A live source took the id of a past visit, and did not sound](bug-live-source-joins-past-incident.md)
-- [A moving source's path absorbed a shower](bug-path-absorbs-rain.md)
-- [A rerun listed or subtracted a known source again](bug-rerun-repeats-known-source.md)
-- [Trucks got the detectors of their road quarantined](bug-road-traffic-blinds-detectors.md)
-- [A source between walls was quarantined away, and then `clear`](bug-source-between-walls-is-clear.md)
-- [A source that replaced another during an outage kept its id and its response](bug-source-replaced-in-outage.md)
-- [A source in a street read 10 to 100 times too weak](bug-street-source-misplaced.md)
 
 ### The radio and detectors
 
 - [A delayed first beacon confirms a slow clock](bug-delayed-beacon-confirms-slow-clock.md)
+- [Early firmware of the GMC-500 and 600 gave no count](bug-gmc-record-size.md)
+- [The halo's answers fill the radios that lose its updates](bug-halo-answers-feed-on-loss.md)
+- [A Rad Pro's late reply was taken for the next poll's](bug-late-reply-answers-next-poll.md)
 - [Health reports a link above its rate](bug-link-load-above-rate.md)
 - [A node's death silences the end of a fence](bug-loaded-relay-silences-fence.md)
+- [A RadiaCode that was polled at its own update gave half seconds](bug-radiacode-polled-at-its-update.md)
+- [An Open Gamma detector's random numbers were archived as counts](bug-random-numbers-archived-as-counts.md)
 - [`--replace NODE` kept the region key](bug-region-key-not-revoked.md)
 - [Replayed HELLO frames block a new session](bug-replayed-hello-blocks-session.md)
 - [One count in 15 under a revoked key entered the log, without a report](bug-revoked-key-forges-counts.md)
@@ -301,14 +323,13 @@ Most of these are fixed. The [known issues](../docs/known-issues.md#defects) lis
 - [A serial counter that changes its format has wrong lines archived (open)](bug-serial-format-change-archived.md)
 - [One detector's keys spoke for its whole region](bug-stolen-detector-key.md)
 - [A serial total was archived as counts, or no longer sent](bug-total-loses-its-format.md)
-- [Early firmware of the GMC-500 and 600 gave no count](bug-gmc-record-size.md)
-- [A Rad Pro's late reply was taken for the next poll's](bug-late-reply-answers-next-poll.md)
 
 ### Consensus, storage and time
 
 - [A follower never caught up after its diverged log was replaced](bug-acknowledged-entry-never-resent.md)
 - [A later leader listed an adopted incident again](bug-adopted-incident-listed-again.md)
 - [An archive gap that does not exist](bug-archive-gap-from-damaged-key.md)
+- [A backlog did not end while a follower caught up](bug-backlog-beside-catch-up.md)
 - [A checkpoint deleted halo readings that its engine state lacked](bug-checkpoint-deletes-needed-halo.md)
 - [An engine fault that the checkpoint causes stops scoring](bug-checkpoint-fault-stops-scoring.md)
 - [An alarm cited readings that the log lacked, because a checkpoint kept overwritten entries](bug-checkpoint-keeps-overwritten-readings.md)
@@ -320,6 +341,7 @@ Most of these are fixed. The [known issues](../docs/known-issues.md#defects) lis
 - [A clock correction moved an open incident into the past](bug-correction-backdates-incident.md)
 - [A damaged write version is retried for ever](bug-damaged-write-version.md)
 - [A dead desk blocks a recovery](bug-dead-desk-blocks-recovery.md)
+- [Every uncommitted decision withheld the region's confirmations](bug-decisions-withhold-confirmations.md)
 - [One drifting clock shifts its region](bug-drifting-leader-clock.md)
 - [`export` and `audit` mishandled an earlier plan](bug-earlier-plan-lacks-region.md)
 - [An election deadlock with every node up](bug-election-deadlock-after-rollback.md)
@@ -331,9 +353,11 @@ Most of these are fixed. The [known issues](../docs/known-issues.md#defects) lis
 - [Lines that arrive too fast were sent as a backlog of seconds](bug-fast-lines-taken-for-backlog.md)
 - [The first of two fields labelled CPS was archived](bug-first-cps-field.md)
 - [A calibration that ended in the future blinded its region](bug-future-calibration.md)
+- [After a clock correction, regions ignored their neighbors' incidents](bug-halo-ignored-after-clock-correction.md)
 - [A hung disk silences a third of a region's detectors](bug-hung-disk-silences-detectors.md)
 - [A count with its own label was dropped beside a text line](bug-labelled-count-dropped.md)
 - [A failover waits for a follower that has just returned (a limit of Raft on this radio)](bug-lagging-follower-delays-failover.md)
+- [Late readings are scored without their context](bug-late-readings-in-archive-gap.md)
 - [Late readings were tested without their neighbors' readings](bug-late-readings-without-neighbors.md)
 - [Losses and wrong times that remain](bug-losses-without-a-fix.md)
 - [A desk that missed a resume takes decisions from the lost log](bug-lost-decision-reaches-cut-off-desk.md)
@@ -349,12 +373,14 @@ Most of these are fixed. The [known issues](../docs/known-issues.md#defects) lis
 - [A restart lost the halo readings since the checkpoint](bug-restart-loses-halo.md)
 - [A restarted region alarmed again on its neighbor's departed sources](bug-restart-repeats-neighbors-past-sources.md)
 - [A restart with clocks behind hides the downtime](bug-restart-with-clocks-behind.md)
+- [Returning nodes stopped a region that had a majority](bug-restarts-in-turn.md)
 - [An alarm that is restated after a clock correction fails its audit](bug-restated-alarm-after-correction.md)
 - [A running total that rested at the start was sent as counts](bug-resting-total-sent-as-counts.md)
 - [A restored backup loses its "incomplete" mark](bug-restored-backup-loses-mark.md)
 - [A resumed region learned an alarmed source as background](bug-resume-learns-alarmed-source.md)
 - [A `resume` loses the time correction](bug-resume-loses-time-correction.md)
 - [A resumed log gave a lost incident's id to another source](bug-resume-reuses-incident-id.md)
+- [A rollback hides a resume (open)](bug-rollback-hides-resume.md)
 - [A serial counter that jumped into saturation sent nothing](bug-saturating-counter-dropped.md)
 - [After a power loss, a region opened a second id for its neighbor's source](bug-second-id-after-power-loss.md)
 - [A second source beside an acknowledged one sounded nothing](bug-second-source-is-silent.md)
@@ -374,10 +400,8 @@ Most of these are fixed. The [known issues](../docs/known-issues.md#defects) lis
 - [Five statements were misread without a message](bug-unread-qualifiers.md)
 - [`up` refused a released data directory whose site has `NULL` masts](bug-up-refuses-released-null-masts.md)
 - [`up` skipped counts after a backup or a copy](bug-up-resumes-by-modification-time.md)
-- [A running total of 8 bits was archived as counts](bug-wrapping-total-as-counts.md)
-- [After a clock correction, regions ignored their neighbors' incidents](bug-halo-ignored-after-clock-correction.md)
-- [Late readings are scored without their context](bug-late-readings-in-archive-gap.md)
 - [An upgrade stops a region that has a dead node](bug-upgrade-stops-region-with-dead-node.md)
+- [A running total of 8 bits was archived as counts](bug-wrapping-total-as-counts.md)
 
 ### The desk and the console
 
@@ -392,6 +416,7 @@ Most of these are fixed. The [known issues](../docs/known-issues.md#defects) lis
 - [An alarm without readings looked live](bug-alarm-without-readings-looks-live.md)
 - [No desk sent an all-clear while a neighboring region had an unrelated incident](bug-all-clear-held-for-unrelated-neighbor.md)
 - [An outdated all-clear followed the peer's escalated alarm](bug-all-clear-ignores-unheard-region.md)
+- [One attached spectrum broke its upload and every package](bug-attached-spectrum-breaks-package.md)
 - [`audit` rejected an alarm that a split passed on](bug-audit-after-split.md)
 - [`audit` crashed on an alarm whose sources were cited under two clock corrections](bug-audit-fails-on-two-corrections.md)
 - [`audit` learned a departed source as background](bug-audit-learns-departed-source.md)
@@ -400,29 +425,43 @@ Most of these are fixed. The [known issues](../docs/known-issues.md#defects) lis
 - [`audit` rejected intact alarms, or could not run](bug-audit-rejects-intact-alarms.md)
 - [`audit` disputed a correct alarm after an accepted source had left](bug-audit-subtracts-departed-source.md)
 - [`audit --nodes` reported a mismatch when a neighbor's copy was absent](bug-audit-without-neighbor-mismatch.md)
+- [A desk learns the past before the present](bug-backlog-delays-alarm.md)
+- [A reader of the log gets an alarm after a desk's backlog](bug-backlog-delays-stream.md)
 - [A blank finding overruled a real one](bug-blank-finding-overrules.md)
 - [`clear` on readings over 20 s old](bug-clear-on-old-evidence.md)
 - [`clear` lasted up to 48 s after 60% of the detectors fell silent](bug-clear-while-half-silent.md)
 - [A click as the queue reordered opened another incident](bug-click-opens-another-incident.md)
 - [A closed inspection item hid a further fault of its detector](bug-closed-item-hides-further-fault.md)
+- [A returning desk announced a closed visit as opened](bug-closed-visit-announced-as-opened.md)
 - [The notice of an overruled record vanished](bug-conflict-notice-vanishes.md)
 - [The console said "There is no region undefined"](bug-console-address-without-id.md)
+- [The console discarded what an operator had entered](bug-console-discards-unsent-input.md)
 - [A console dropped an alarm when its desk restarted without that decision](bug-console-drops-alarm-of-lagging-desk.md)
+- [Smaller faults of the console's pages](bug-console-pages-omit-or-mislead.md)
 - [The console said "Note saved" and stored nothing](bug-console-reuses-old-key.md)
 - [Small faults of the console](bug-console-small-faults.md)
 - [The console stopped polling after one refused request](bug-console-stops-after-refusal.md)
+- [A correction moved the closing time, and blanked the finding](bug-correction-moves-closing.md)
 - [Coverage stayed too high under `clear`](bug-coverage-frozen-under-clear.md)
 - [A registration was revoked for an older one that its author had seen](bug-covering-registration-revoked.md)
 - [A restarted desk's `X-Cursor` was behind its statuses](bug-cursor-behind-statuses.md)
+- [The most dangerous incident was on neither the banner nor the list](bug-dangerous-incident-hidden.md)
 - [`--data` overrode `--url`](bug-data-directory-overrides-url.md)
 - [A desk adopted the files that another site had left](bug-desk-adopts-foreign-files.md)
 - [A desk's start was quadratic in the number of regions](bug-desk-start-is-quadratic.md)
 - [Details omitted decisions without saying so](bug-details-omit-decisions-silently.md)
 - [Unsent text passed to the next person](bug-drafts-pass-to-next-person.md)
+- [An edit of a known source silenced alarms that nobody had named](bug-edit-covers-unnamed-incidents.md)
 - [An edit of a known source undid a colleague's](bug-edit-undoes-colleagues-edit.md)
+- [A revoked login finished its requests, and the shared token could sign as anyone](bug-ended-or-shared-token-acts.md)
 - [A restarted desk escalated an acknowledged alarm](bug-escalation-of-acknowledged-alarm.md)
 - [A lagging desk sent no status to a reader that was ahead](bug-event-stream-hides-outage.md)
 - [A restarted desk understated the evidence age](bug-evidence-age-after-desk-restart.md)
+- [Evidence packages are incomplete](bug-evidence-starves.md)
+- [An exercise was announced as Actual by a desk that missed it, and during a rollout](bug-exercise-announced-as-actual.md)
+- [The console moved a finished run to the present](bug-finished-run-misdated.md)
+- [A moving source's old position was shown as live](bug-frozen-position-shown-as-live.md)
+- [A record from a fast clock keeps an all-clear last](bug-future-record-keeps-all-clear-last.md)
 - [A half-silent region was never unwatched](bug-half-silent-region-not-unwatched.md)
 - [The handover omitted notes and a quarantined detector](bug-handover-omits-notes.md)
 - [The handover omitted records that no longer stand](bug-handover-omits-void-records.md)
@@ -435,6 +474,7 @@ Most of these are fixed. The [known issues](../docs/known-issues.md#defects) lis
 - [Known sources began and ended by a desk's clock](bug-known-source-dated-by-desk-clock.md)
 - [A known source quieted a visit from before its hours](bug-known-source-quiets-earlier-visit.md)
 - [A console ignored all news of an incident while its desk lagged](bug-lagging-console-freezes-incident.md)
+- [A lagging desk drops markers, and sends an old position](bug-lagging-desk-outputs.md)
 - [A late record from a cut-off desk escalated at once](bug-late-record-escalates-at-once.md)
 - [A known source's limits were applied to incidents that it had nothing to do with](bug-limits-applied-beyond-their-subject.md)
 - [Lost signals hid a live alarm, and off-view markers hid each other](bug-lost-signals-lead-the-banner.md)
@@ -449,20 +489,25 @@ Most of these are fixed. The [known issues](../docs/known-issues.md#defects) lis
 - [Revoking an earlier release's acceptance of a border source opened further ids](bug-old-acceptance-opens-ids.md)
 - [A restarted desk served an older sequence](bug-older-sequence-after-desk-restart.md)
 - [One click answered two confirmations](bug-one-click-answers-two-questions.md)
+- [One interrupted region hid a shower over nineteen](bug-one-interruption-hides-rain.md)
 - [One request, repeated at the other desk, made two acceptances](bug-one-request-two-acceptances.md)
 - [Outlines in another projection were ignored](bug-outline-crs-ignored.md)
+- [An overloaded desk polled more, and its streams fell silent](bug-overloaded-desk.md)
 - [An overruled registration closed an unanswered alarm](bug-overruled-registration-closes-alarm.md)
 - [A lagging desk's own all-clear followed its peer's alarm](bug-own-all-clear-follows-alarm.md)
 - [A restarted desk stopped retrying its own all-clear](bug-own-all-clear-not-retried.md)
+- [Downloads that read steadily were cut off](bug-parallel-downloads-cut-off.md)
 - [The all-clear of a moving source held after it parked and stepped up](bug-parked-source-keeps-all-clear.md)
 - [A past source could be accepted, and then stayed in alarm](bug-past-source-can-be-accepted.md)
 - [The URL of "Other desk" signed in after a sign-out](bug-peer-link-keeps-token.md)
 - [A new tab restored a previous name, and a draft was overwritten](bug-peer-tab-restores-name.md)
 - [An all-clear that only the other desk had sent was never withdrawn](bug-peers-all-clear-not-withdrawn.md)
+- [A patrol's phone lost, repeated and misdated reports](bug-phone-loses-reports.md)
 - [Plots in several tabs could take all of the console's connections](bug-plots-in-several-tabs.md)
 - [Count plots took every connection of the console](bug-plots-starve-console.md)
 - [The console neither sounded nor updated while its Print dialog was open](bug-print-dialog-silences-console.md)
 - [`/readings` and `/counts` omitted committed counts](bug-readings-omit-backfill.md)
+- [The copy of records started over, and never ended on a slow link](bug-record-copy-starts-over.md)
 - [A restart on a full disk lost a record that was answered 202](bug-record-lost-on-full-disk.md)
 - [A refilled desk sent `opened` for a closed incident](bug-refilled-desk-opens-closed-incident.md)
 - [A registration outlasted a threat, or a stricter registration](bug-registration-beside-threat.md)
@@ -477,6 +522,7 @@ Most of these are fixed. The [known issues](../docs/known-issues.md#defects) lis
 - [A desk restart postponed, undid or repeated an escalation](bug-restart-resets-alarm-time.md)
 - [A desk on a new disk denied an open threat](bug-restored-desk-denies-incident.md)
 - [A restored desk's threat was confirmed, but its peer dropped it](bug-restored-desk-reuses-key.md)
+- [A restored desk serves its backup as the present](bug-restored-desk-serves-older-sequence.md)
 - [A retired detector was recorded as recovered](bug-retired-detector-recorded-as-recovered.md)
 - [A request that was retried at the other desk split the desks](bug-retried-request-splits-desks.md)
 - [A returning desk took an action of a revoked login](bug-returning-desk-accepts-revoked-login.md)
@@ -502,36 +548,21 @@ Most of these are fixed. The [known issues](../docs/known-issues.md#defects) lis
 - [An all-clear followed an alarm that the peer had sent since its last report](bug-stale-peer-report-releases-all-clear.md)
 - [After a step back, another region's rise or visit stayed quiet](bug-step-back-hides-other-region.md)
 - [Two desks kept different copies of one automatic revocation](bug-system-records-diverge.md)
+- [An unanswered alarm went quiet when its track was thinned](bug-thinned-track-forgets-violation.md)
 - [Two concurrent registrations with equal limits both stood](bug-tied-registrations-both-stand.md)
 - [Unread connections took memory without a bound](bug-unbounded-connections.md)
 - [No `replacement` for a decision that a resume committed](bug-uncommitted-decision-not-replaced.md)
 - ["Only on this desk" disappeared from a record without a copy](bug-uncopied-record-loses-mark.md)
+- [A class that was never measured counted as the required one](bug-unmeasured-class-counts-as-required.md)
 - [An Unverified card stood over an alarm, and took any number of acceptances](bug-unverified-card-over-alarm.md)
 - [One unverified circle was listed twice](bug-unverified-circle-listed-twice.md)
 - [An outage that worsened read as watched](bug-unwatched-resets.md)
+- [An upgraded desk ignored what operators did at the other](bug-upgrade-drops-old-desks-records.md)
 - [Upgrading a desk closed a live alarm](bug-upgrade-spreads-acceptance.md)
 - [`status --wait-s` passed while a replaced node lacked its archive](bug-wait-passes-without-archive.md)
 - [`watch` never found a desk on a new port](bug-watch-keeps-old-url.md)
 - [`watch` left replacements out of its output](bug-watch-omits-replacements.md)
 - [A second known source took over an incident without asking](bug-wider-registration-takes-over.md)
-- [One attached spectrum broke its upload and every package](bug-attached-spectrum-breaks-package.md)
-- [A desk learns the past before the present](bug-backlog-delays-alarm.md)
-- [The console discarded what an operator had entered](bug-console-discards-unsent-input.md)
-- [Smaller faults of the console's pages](bug-console-pages-omit-or-mislead.md)
-- [A correction moved the closing time, and blanked the finding](bug-correction-moves-closing.md)
-- [The most dangerous incident was on neither the banner nor the list](bug-dangerous-incident-hidden.md)
-- [An edit of a known source silenced alarms that nobody had named](bug-edit-covers-unnamed-incidents.md)
-- [A revoked login finished its requests, and the shared token could sign as anyone](bug-ended-or-shared-token-acts.md)
-- [A moving source's old position was shown as live](bug-frozen-position-shown-as-live.md)
-- [A record from a fast clock keeps an all-clear last](bug-future-record-keeps-all-clear-last.md)
-- [A lagging desk drops markers, and sends an old position](bug-lagging-desk-outputs.md)
-- [One interrupted region hid a shower over nineteen](bug-one-interruption-hides-rain.md)
-- [A patrol's phone lost, repeated and misdated reports](bug-phone-loses-reports.md)
-- [The copy of records started over, and never ended on a slow link](bug-record-copy-starts-over.md)
-- [A restored desk serves its backup as the present](bug-restored-desk-serves-older-sequence.md)
-- [An unanswered alarm went quiet when its track was thinned](bug-thinned-track-forgets-violation.md)
-- [A class that was never measured counted as the required one](bug-unmeasured-class-counts-as-required.md)
-- [An upgraded desk ignored what operators did at the other](bug-upgrade-drops-old-desks-records.md)
 
 ### Files, planning and tools
 
@@ -546,18 +577,24 @@ Most of these are fixed. The [known issues](../docs/known-issues.md#defects) lis
 - [`coverage --counts` took the wrong first minutes](bug-coverage-head.md)
 - [`coverage --counts` did not list a source that arrived during the counts](bug-coverage-masks-arriving-source.md)
 - [`coverage --counts` averaged misreported counts](bug-coverage-of-misreported-counts.md)
+- [`coverage` left out declared land beyond the regions](bug-coverage-omits-declared-land.md)
 - [`coverage --counts` omitted a standing source if counters misreported](bug-coverage-omits-source-beside-faults.md)
 - [A later part of a CSV value could start a formula](bug-csv-formula-inside-a-note.md)
 - [Every CSV file hung the program on Debian 12's Python](bug-csv-hangs-on-older-python.md)
 - [Rows without a measuring time took the median of other files](bug-duration-from-another-file.md)
 - [Percentages without their unit were read as efficiency factors](bug-efficiency-percent-without-unit.md)
+- [`export` did not say that counts had expired](bug-export-hides-expired-counts.md)
 - [A file's name was taken for the detector, against its directory](bug-file-name-as-detector.md)
 - [Rows with an optional last field were skipped](bug-flagged-rows-skipped.md)
+- [`generate` overwrote a user's site](bug-generate-overwrites-site.md)
 - [A `Grand Total` row was a detector](bug-grand-total-as-detector.md)
+- [A revision hung, or planned links beyond the radios' range](bug-group-without-head.md)
 - [An unquoted `1,523` was read as 1 if the last column was empty](bug-grouped-number-shifts-row.md)
 - [An interrupted revision lost its list of restarts](bug-interrupted-revision-loses-restarts.md)
 - [A change of the logging interval by half or less was not noticed](bug-interval-change.md)
 - [A linked directory of logs was neither read nor listed](bug-linked-directory-skipped.md)
+- [Weeks of calibration counts exhausted the memory, and left a plan without a calibration](bug-long-calibration-exhausts-memory.md)
+- [One long cell froze both desks](bug-long-cell-freezes-desk.md)
 - [The unit in the header of a `--column` height or efficiency was ignored](bug-mapped-column-unit-ignored.md)
 - [A minute log was read from its last seconds](bug-minute-log-read-as-seconds.md)
 - [Net counts were read beside gross ones](bug-net-counts-read.md)
@@ -571,10 +608,13 @@ Most of these are fixed. The [known issues](../docs/known-issues.md#defects) lis
 - [Removing the first desk renumbered the second](bug-removing-a-desk-renumbers-the-other.md)
 - [Repeated timestamps were excused or refused by the wrong rule](bug-repeated-seconds.md)
 - [The documented node replacement could not be completed](bug-replacement-wait-cannot-pass.md)
+- [`replay` hid a source in its calibration, and called healthy detectors faulty](bug-replay-hides-calibration-source.md)
 - [The replay report's shares and positions misled](bug-replay-shares-mislead.md)
 - [The rerun of an interrupted replacement revoked the key that the detectors used](bug-rerun-revokes-key-in-use.md)
+- [`restore` kept whatever file was already there](bug-restore-skips-existing-files.md)
 - [A split retired detectors, and a retirement left a node without links](bug-revision-cuts-off-detectors-or-nodes.md)
 - [A revision without the height column reset the heights](bug-revision-resets-heights.md)
+- [A rollout cut off the detectors that awaited their restart](bug-rollout-cuts-off-detectors.md)
 - [Rounded counts per minute were read as sums](bug-rounded-cpm-as-sums.md)
 - [A row number was read as the detector's id](bug-row-number-read-as-id.md)
 - [A sample number was read as the count](bug-sample-number-read-as-count.md)
@@ -582,24 +622,21 @@ Most of these are fixed. The [known issues](../docs/known-issues.md#defects) lis
 - [A serial number in a file's name was read as its date](bug-serial-number-read-as-date.md)
 - [Rows that lacked a cell shifted the columns after it](bug-short-rows-shift-columns.md)
 - [Loggers side by side got the first one's times](bug-side-by-side-loggers.md)
+- [Seven small faults of the tools and the desk](bug-small-faults-of-tools.md)
 - [A sorted hosts file gave nodes each other's positions](bug-sorted-hosts-file-swaps-nodes.md)
 - [A wide column with a value in every second row got the rows' interval](bug-sparse-wide-column.md)
+- [Spectrum files were misread without a message](bug-spectrum-files-misread.md)
 - [Stored readings were reported absent, left out of `export`, or never delivered](bug-stored-readings-reported-absent.md)
 - [`replay` gave one of two sources the strength of both](bug-summary-keeps-sum-of-sources.md)
 - [The replay summary understated sources in 60 s rows](bug-summary-understates-strength.md)
+- [A threat was called harmless, or absent](bug-threat-called-harmless-or-absent.md)
+- [Ticks of 100 ns were taken for Unix nanoseconds](bug-ticks-read-as-nanoseconds.md)
 - [A count file that does not state its conventions can be misread (open)](bug-undeclared-file-conventions-misread.md)
 - [A file without a unit took that of the detector's other files](bug-unit-from-another-file.md)
 - [A time zone that was not recognized was dropped silently](bug-unknown-time-zone-dropped.md)
 - [The time of an upload was read as that of its reading](bug-upload-time-read.md)
 - [A logger's uptime column was preferred to its timestamps](bug-uptime-column-wins.md)
 - [Count files with two meanings](bug-varying-sample-count-read.md)
-- [`generate` overwrote a user's site](bug-generate-overwrites-site.md)
-- [A revision hung, or planned links beyond the radios' range](bug-group-without-head.md)
-- [One long cell froze both desks](bug-long-cell-freezes-desk.md)
-- [`restore` kept whatever file was already there](bug-restore-skips-existing-files.md)
-- [Seven small faults of the tools and the desk](bug-small-faults-of-tools.md)
-- [Spectrum files were misread without a message](bug-spectrum-files-misread.md)
-- [A threat was called harmless, or absent](bug-threat-called-harmless-or-absent.md)
 
 ### Other defects
 
