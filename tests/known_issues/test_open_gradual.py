@@ -22,7 +22,7 @@ OPEN_BUG = pytest.mark.xfail(
 )
 
 
-@pytest.mark.parametrize("seed", [0, pytest.param(1, marks=OPEN_BUG)])
+@pytest.mark.parametrize("seed", [0, 1])
 def test_three_sources_that_grow_together_on_a_small_site_each_get_an_estimate(seed):
     assert_ring_resolved(build_site(3, seed), build_ring(3, 65, seed))
 

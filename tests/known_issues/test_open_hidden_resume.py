@@ -3,17 +3,20 @@
 import pytest
 
 from gammamesh.consensus.limits import LOG_GAP_TERM_JUMP
-from gammamesh.evaluation.simulation.campaign import run_placements
+from gammamesh.evaluation.simulation.campaign import run_seed
 from gammamesh.evaluation.simulation.records import InvariantError
 from tests.region.test_log_gap import lose_copies, start_cluster
 
 REASON = "journal/bug-rollback-hides-resume.md"
 
 
-@pytest.mark.xfail(raises=AssertionError, reason=REASON)
-def test_seed_6378_keeps_the_promises():
+@pytest.mark.parametrize(
+    "has_central_nodes",
+    [pytest.param(False, marks=pytest.mark.xfail(raises=AssertionError, reason=REASON)), True],
+)
+def test_seed_6378_keeps_the_promises(has_central_nodes):
     flags = dict.fromkeys(["can_delay", "can_replace", "can_omit", "can_charge"], False)
-    assert not any(result.failure for result in run_placements(6378, **flags))
+    assert run_seed(6378, **flags, has_central_nodes=has_central_nodes).failure is None
 
 
 @pytest.mark.xfail(raises=InvariantError, reason=REASON)
