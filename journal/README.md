@@ -497,6 +497,7 @@ Most of these are fixed. The [known issues](../docs/known-issues.md#defects) lis
 - [A lagging desk's own all-clear followed its peer's alarm](bug-own-all-clear-follows-alarm.md)
 - [A restarted desk stopped retrying its own all-clear](bug-own-all-clear-not-retried.md)
 - [Downloads that read steadily were cut off](bug-parallel-downloads-cut-off.md)
+- [A fourth tab of the console could fail to finish loading](bug-print-styles-never-load.md)
 - [The all-clear of a moving source held after it parked and stepped up](bug-parked-source-keeps-all-clear.md)
 - [A past source could be accepted, and then stayed in alarm](bug-past-source-can-be-accepted.md)
 - [The URL of "Other desk" signed in after a sign-out](bug-peer-link-keeps-token.md)
