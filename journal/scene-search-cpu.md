@@ -32,7 +32,7 @@ Gains are on the recorded searches or on one run of a night. CPU times from the 
 | A mode of the rain field has a step only where the counts resolve it. | The field's parameters: 117 to 63. CPU of a wet night's searches: 0.84. | None in 165 searches |
 | A start that wins by 3 nats without births ends its revision. | CPU 0.94 | 1 of 165 worse |
 | A revision skips peaks under 4.6 sigmas, as a review does. | CPU 0.97 | None in 165 |
-| A new source takes its first steps among its neighbors alone, and a change keeps its time unless another gains 0.3 nats. | Not measured apart | |
+| A new source takes its first steps among its neighbors alone. | Not measured apart | |
 
 Together, the wet night 6830001 makes 5,766 fits and not 14,563, and the scene's share of its profile has fallen from 64% to 40%. If the rest costs the same, that night takes **0.6 of the time**.
 That is one seed, and it was used for tuning.
@@ -63,6 +63,7 @@ The `beside-mover` seeds helped to decide on that withdrawal, so they are not fr
   due time also wakes the rest of the engine, so a new source was tested less often for motion. Three more threats beside movers were missed, and four seeded tests failed. An exception for a track's first 8 s repaired three of those.
 - A rerun is paced by its fits. With fewer of them it ended before the live engine had alarmed, which then added a second track 3 m from the adopted one (`test_border_restart.py`). Each search now counts six more fits for
   its fixed cost, which restores the order. **That second track is not fixed:** any rerun that ends so soon can cause it.
+- A change kept its time unless another gained 0.3 nats. That lost a marginal source of `weather-delay` 2000405, which alarms after 51 s without it, so it was withdrawn. Its CPU gain was never measured apart.
 - A flat allowance of 15 nats for a retiming cut off sources that grow for hours, whose first step gains hundreds. The allowance now includes the expected gain.
 - Births from a start whose fit had been abandoned overstated a margin by over 20 nats: the neighbors had been distorted to stand in for the removed component. Such births now begin from the unfitted start.
 - With fewer steps, a hotspot's scatter stayed at 0.18 where 0.21 is its optimum, and a peak in it became a suspect. An uneven source's scatter now converges to 1.5%.

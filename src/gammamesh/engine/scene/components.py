@@ -48,9 +48,6 @@ MAX_DEPTH = 0.6
 MASKED_STEP_SHARE, MASKED_FAULT_NATS = 0.1, 5.0
 """[tuned] A source that adds this share of a fault's step at its slot adds this to its cost."""
 
-MIN_RETIMING_NATS = 0.3
-"""[spec] A change keeps its time unless another gains this much, because a move costs a fit."""
-
 JUMP_SD = 0.25
 """[tuned] How much the newest level may differ, relative to its jump, at another time."""
 
@@ -215,8 +212,8 @@ class Component(Struct, frozen=True, eq=False, kw_only=True, omit_defaults=True)
     def retime(self, posterior: Posterior) -> tuple[float, Self, float]:
         """Return the marginalized log prior of the times, the likeliest times, and their gain.
 
-        Those are `self` if they gain less than MIN_RETIMING_NATS, which the first result then
-        includes. Only one change moves, which keeps them in order.
+        Those are `self` if they are the present ones. Only one change moves, which keeps them in
+        order.
         """
         axis, rates_cps = posterior.window.axis, posterior.linearization.rates_cps
         spans_s, _, _, basis, pairs, scales = axis.timings
@@ -236,10 +233,6 @@ class Component(Struct, frozen=True, eq=False, kw_only=True, omit_defaults=True)
             nats += priors.item(present) + sum_nats
             # A time within a bin is from finer counts, and that bin has a variance to match.
             if changes[index][0] not in axis.edge_set_s:
-                continue
-            is_present = tuple(spans_s[present].tolist()) == changes[index]
-            if is_present and gain_nats < MIN_RETIMING_NATS:
-                nats += gain_nats
                 continue
             pending_nats += gain_nats
             if tuple(changes) == self.changes:
