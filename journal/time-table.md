@@ -523,7 +523,7 @@ The last alarms.
 | 324: (5339, 4954) from 2154 | 30 | never | never |  | no | 55 | 65 | 93 | 93 | 40 | 1 | 0.94 | 41 |
 | 421: (3163, 8692) from 2176 | 98 | never | never |  | no | 22 | 32 | 88 | 88 | 16 | 1 | 1.05 | 0 |
 
-At most 118 regions had `no_quorum` at once, in samples 30 s apart, and 54 still had when the counts ended. Three incidents matched no source. The consoles' p99 was 683 ms.
+At most 118 regions had `no_quorum` at once, in samples 30 s apart, and 54 still had when the counts ended. 17 incidents matched no source, by a checker that no longer excuses a departed stack. The consoles' p99 was 683 ms.
 
 **Why the last ones were last.** Two things are far from their limits, and they are independent:
 
@@ -536,3 +536,190 @@ A linear bound with that prior, and with the rain's field known exactly, expects
 It is arithmetic on the true rates, and no simulation. The engine found 86 of the 119 threats whose bound was above 120, but only 5 of the 51 between 45 and 120, where its threshold rises with the onset's age.
 
 A further question needs separate machines before the work ends: do the new messages hold on 1,500 slow nodes in that storm, without an exception or a stalled region? The run without faults also needs a twin at 0.5.0 on a fresh seed.
+
+## After the work on the radio and the CPU: e9257d44
+
+Each column is one run on its own 16 machines, whose speeds differ by up to a factor of 2. Both pairs have the same counts, and the same checker. The runs were not alternated or repeated, so small differences mean nothing.
+No process logged an exception. **No history was recorded and no link was captured,** so lost readings and the 200 B/s limit were not checked. One shortcut of the scene was withdrawn after these runs, and its CPU time is unknown.
+
+| | Storm: 0.5.0 | 658cb459 | e9257d44 | No fault, seed 6890200: 0.5.0 | e9257d44 | Target |
+|---|---|---|---|---|---|---|
+| Threats found; within 90 s, of 200 | 88; 75 | 100; 81 | 107; 87 | 184; 160 | 184; 166 | |
+| The same in a replay without limits | 92; 84 | | 99; 88 | | 185; 164 | Within 5 points: met |
+| Transport of first alarms, p50 / p99 (s) | 8.1 / 32 | 5.8 / 17 | 6.1 / 24 | 3.5 / 7.5 | 2.9 / 5.4 | 2.2 / 4: **missed** |
+| A leader's mean radio load (B/s) | 182 | 168 | 170 | 96 | 86 | 140 in the storm: **missed** |
+| Leaders' CPU share, p50 / p90 / p99 (%) | 51 / 69 / 83 | 32 / 70 / 85 | 29 / 66 / 86 | 24 / 71 / 90 | 20 / 41 / 86 | 50 at p99: **missed** |
+| Node CPU for each second of a region (ms) | 125 | 100 | 91 | 93 | 76 | |
+| Regions with `no_quorum`: at most; when the counts end | 118; 54 | 60; 7 | 40; 8 | 1; 0 | 1; 0 | |
+| Incidents that match no source | 17 | 7 | 11 | 4 | 6 | |
+| From a decision to 20 consoles, p50 / p99 (ms) | 153 / 683 | | 116 / 420 | 106 / 439 | 66 / 504 | 250 at p99: **missed** |
+| The same to 200 phones | 52 / 438 | | 58 / 203 | 50 / 269 | 12 / 191 | 250: met |
+| The larger desk's memory (MB) | 340 | | 472 | | 447 | |
+
+The counts of `no_quorum` are from samples 30 s apart, after the first minute. Most incidents without a source are stacks of the calibration that left. My first comparison showed 0 such incidents at 0.5.0 against 6, but it had used each commit's own checker.
+
+### The storm at e9257d44
+
+Time to alarm in seconds: 200 sources, of which 107 were found.
+
+|  | p50 | p90 | p99 | Last | Least |
+| --- | --- | --- | --- | --- | --- |
+| **Appearance to the desk's client** | 141 | never | never | never |  |
+| **Limit**: oracle and least transport | 37 | 110 | 248 | never |  |
+| Ratio to its limit: 123 alone | 3.02 | never | never | never |  |
+| The same: 75 beside traffic | never | never | never | never |  |
+| counting, of the found | 34 | 117 | 216 | 263 |  |
+| the oracle's, of the same | 26 | 75 | 140 | never |  |
+| mesh | 0.82 | 1.36 | 8.21 | 8.93 | 0.38 |
+| scoring | 0.79 | 1.51 | 4.18 | 5.14 | 0.00 |
+| commit | 2.91 | 5.96 | 16 | 20 | 0.59 |
+| report | 1.14 | 3.60 | 9.01 | 9.65 | 0.12 |
+| desk | 0.01 | 0.02 | 0.13 | 0.13 | 0.00 |
+| **Transport**, these five | 6.06 | 12 | 24 | 25 | 1.09 |
+
+Transport of all 6,094 decisions, in seconds.
+
+|  | p50 | p90 | p99 | Last | Least |
+| --- | --- | --- | --- | --- | --- |
+| mesh | 0.82 | 1.80 | 6.83 | 14 | 0.38 |
+| scoring | 0.43 | 1.22 | 3.12 | 19 | 0.00 |
+| commit | 2.17 | 5.47 | 11 | 22 | 0.59 |
+| report | 1.07 | 3.87 | 11 | 33 | 0.12 |
+| desk | 0.01 | 0.02 | 0.06 | 0.33 | 0.00 |
+| **Transport**, these five | 5.07 | 11 | 19 | 39 | 1.09 |
+
+Seconds from the end of a second until that share of the regions had passed a stage, as the median over the seconds; then over all region-seconds.
+
+|  | Half | 90% | 99% | Last | All: p50 | All: p90 | All: p99 | All: Last |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| appended | 0.82 | 1.05 | 4.82 | 11 | 0.82 | 1.47 | 50 | 73 |
+| scored | 0.98 | 3.18 | 11 | 23 | 0.99 | 4.45 | 53 | 94 |
+| committed | 2.53 | 6.40 | 12 | 19 | 2.88 | 7.55 | 51 | 73 |
+| finished | 2.62 | 6.91 | 14 | 24 | 2.95 | 8.15 | 53 | 94 |
+
+Percent of the time in which a node's resources were busy. It has 0.125 cores.
+
+|  | Mean | p50 | p90 | p99 | Last |
+| --- | --- | --- | --- | --- | --- |
+| Leaders: engine | 24 | 18 | 54 | 73 | 81 |
+| Leaders: other CPU | 11 | 11 | 13 | 14 | 15 |
+| Leaders: all CPU | 35 | 29 | 66 | 86 | 92 |
+| Leaders: radio | 85 | 84 | 93 | 96 | 98 |
+| Leaders: disk | 1.07 | 1.05 | 1.46 | 1.82 | 3.30 |
+| Followers: engine | 11 | 6.97 | 25 | 51 | 67 |
+| Followers: other CPU | 11 | 10 | 12 | 14 | 15 |
+| Followers: all CPU | 22 | 17 | 37 | 63 | 78 |
+| Followers: radio | 76 | 78 | 90 | 94 | 96 |
+| Followers: disk | 0.44 | 0.39 | 0.72 | 1.04 | 1.24 |
+
+Percent of the leaders' time, by what their oldest unfinished second waited for.
+
+| Regions | computing | disk | sending | followers | mesh | counting |
+| --- | --- | --- | --- | --- | --- | --- |
+| The fastest 90% | 27 | 1.00 | 57 | 10 | 4.46 | 0.13 |
+| The others | 52 | 0.70 | 43 | 3.00 | 0.96 | 0.05 |
+
+The last alarms.
+
+| Region: source | Oracle | Counting | Transport | Longest phase | Disturbed | Leader's engine, % | Its CPU, % | Its radio, % | Busiest radio, % | Unlogged, s | Leaders | Host's slowness | Strongest traffic, cps |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 142: (4593, 4161) from 2121 | 44 | never | never |  | yes | 71 | 82 | 93 | 93 | 33 | 1 | 0.89 | 154 |
+| 340: (6620, 5541) from 2181 | never | never | never |  | yes | 73 | 84 | 87 | 91 | 260 | 1 | 1.16 | 405 |
+| 493: (8124, 8492) from 2296 | 18 | never | never |  | no | 36 | 47 | 88 | 90 | 25 | 1 | 0.94 | 0 |
+| 286: (2647, 5609) from 2172 | 112 | never | never |  | no | 10 | 21 | 91 | 91 | 12 | 1 | 0.89 | 0 |
+| 268: (1248, 4557) from 2208 | 247 | never | never |  | yes | 61 | 73 | 88 | 90 | 49 | 1 | 1.92 | 52 |
+| 9: (313, 3793) from 2198 | 128 | never | never |  | no | 6 | 18 | 95 | 95 | 22 | 1 | 0.94 | 0 |
+| 115: (3804, 2157) from 2163 | 17 | never | never |  | yes | 21 | 33 | 89 | 92 | 17 | 1 | 1.16 | 156 |
+| 156: (5440, 976) from 2172 | 14 | never | never |  | no | 24 | 34 | 84 | 88 | 13 | 1 | 0.72 | 28 |
+| 324: (5339, 4954) from 2154 | 30 | never | never |  | no | 52 | 63 | 83 | 85 | 27 | 1 | 0.89 | 41 |
+| 421: (3163, 8692) from 2176 | 98 | never | never |  | no | 8 | 18 | 81 | 82 | 13 | 1 | 1.16 | 0 |
+| 74: (2424, 2641) from 2113 | 70 | never | never |  | no | 15 | 26 | 82 | 85 | 16 | 1 | 1.18 | 42 |
+| 482: (7828, 6579) from 2279 | 37 | never | never |  | no | 13 | 25 | 95 | 95 | 20 | 1 | 0.94 | 0 |
+
+### No fault at e9257d44
+
+Time to alarm in seconds: 200 sources, of which 184 were found.
+
+|  | p50 | p90 | p99 | Last | Least |
+| --- | --- | --- | --- | --- | --- |
+| **Appearance to the desk's client** | 41 | 196 | never | never |  |
+| **Limit**: oracle and least transport | 28 | 66 | 109 | never |  |
+| Ratio to its limit: 128 alone | 1.37 | 2.80 | 7.89 | never |  |
+| The same: 71 beside traffic | 1.76 | never | never | never |  |
+| counting, of the found | 36 | 83 | 221 | 340 |  |
+| the oracle's, of the same | 25 | 62 | 108 | 283 |  |
+| mesh | 0.81 | 0.88 | 1.45 | 1.54 | 0.38 |
+| scoring | 0.67 | 1.10 | 1.58 | 1.60 | 0.00 |
+| commit | 0.96 | 1.56 | 2.77 | 2.87 | 0.59 |
+| report | 0.37 | 0.67 | 2.23 | 2.37 | 0.12 |
+| desk | 0.01 | 0.02 | 0.06 | 0.19 | 0.00 |
+| **Transport**, these five | 2.88 | 3.78 | 5.38 | 5.41 | 1.09 |
+
+Transport of all 6,350 decisions, in seconds.
+
+|  | p50 | p90 | p99 | Last | Least |
+| --- | --- | --- | --- | --- | --- |
+| mesh | 0.81 | 0.83 | 1.32 | 1.81 | 0.38 |
+| scoring | 0.31 | 0.89 | 1.48 | 2.27 | 0.00 |
+| commit | 0.80 | 1.34 | 2.13 | 4.31 | 0.59 |
+| report | 0.37 | 0.64 | 2.71 | 7.29 | 0.12 |
+| desk | 0.01 | 0.03 | 0.08 | 0.41 | 0.00 |
+| **Transport**, these five | 2.43 | 3.44 | 5.40 | 9.07 | 1.09 |
+
+Seconds from the end of a second until that share of the regions had passed a stage, as the median over the seconds; then over all region-seconds.
+
+|  | Half | 90% | 99% | Last | All: p50 | All: p90 | All: p99 | All: Last |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| appended | 0.81 | 0.82 | 1.19 | 1.44 | 0.81 | 0.82 | 1.25 | 3.81 |
+| scored | 0.82 | 1.26 | 5.53 | 23 | 0.82 | 1.25 | 6.53 | 50 |
+| committed | 1.29 | 1.82 | 2.56 | 3.48 | 1.30 | 1.85 | 2.61 | 7.54 |
+| finished | 1.30 | 1.94 | 5.53 | 23 | 1.31 | 1.96 | 6.53 | 50 |
+
+Percent of the time in which a node's resources were busy. It has 0.125 cores.
+
+|  | Mean | p50 | p90 | p99 | Last |
+| --- | --- | --- | --- | --- | --- |
+| Leaders: engine | 14 | 8.71 | 29 | 77 | 80 |
+| Leaders: other CPU | 11 | 11 | 13 | 14 | 15 |
+| Leaders: all CPU | 24 | 20 | 41 | 86 | 92 |
+| Leaders: radio | 43 | 42 | 48 | 53 | 57 |
+| Leaders: disk | 0.84 | 0.77 | 1.36 | 1.96 | 2.43 |
+| Followers: engine | 8.35 | 5.08 | 18 | 51 | 67 |
+| Followers: other CPU | 9.81 | 9.63 | 12 | 13 | 14 |
+| Followers: all CPU | 18 | 15 | 29 | 62 | 78 |
+| Followers: radio | 56 | 56 | 70 | 80 | 88 |
+| Followers: disk | 0.44 | 0.38 | 0.75 | 1.23 | 1.90 |
+
+Percent of the leaders' time, by what their oldest unfinished second waited for.
+
+| Regions | computing | disk | sending | followers | mesh | counting |
+| --- | --- | --- | --- | --- | --- | --- |
+| The fastest 90% | 9.89 | 0.97 | 24 | 23 | 42 | 0.01 |
+| The others | 55 | 0.68 | 14 | 14 | 16 | 0.00 |
+
+The last alarms.
+
+| Region: source | Oracle | Counting | Transport | Longest phase | Disturbed | Leader's engine, % | Its CPU, % | Its radio, % | Busiest radio, % | Unlogged, s | Leaders | Host's slowness | Strongest traffic, cps |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 185: (6183, 3887) from 2262 | 72 | never | never |  | yes | 73 | 82 | 45 | 73 | 132 | 1 | 1.32 | 897 |
+| 22: (1880, 931) from 2140 | 78 | never | never |  | yes | 79 | 92 | 49 | 86 | 71 | 1 | 1.02 | 3309 |
+| 418: (3222, 7510) from 2242 | 84 | never | never |  | yes | 8 | 19 | 39 | 77 | 6 | 1 | 1.02 | 8 |
+| 329: (5958, 4845) from 2188 | 45 | never | never |  | yes | 67 | 80 | 56 | 82 | 16 | 1 | 1.02 | 143 |
+| 459: (6679, 6663) from 2249 | 32 | never | never |  | yes | 78 | 91 | 58 | 77 | 119 | 1 | 0.79 | 128 |
+| 297: (3360, 6285) from 2281 | 59 | never | never |  | no | 24 | 34 | 44 | 71 | 86 | 1 | 0.98 | 45 |
+| 193: (6742, 2591) from 2138 | 8.00 | never | never |  | yes | 40 | 53 | 49 | 70 | 70 | 1 | 0.79 | 111 |
+| 230: (7749, 4080) from 2222 | 38 | never | never |  | yes | 21 | 32 | 41 | 62 | 6 | 1 | 1.02 | 33 |
+| 161: (5410, 2830) from 2145 | 10 | never | never |  | yes | 25 | 36 | 51 | 82 | 7 | 1 | 1.47 | 102 |
+| 169: (6000, 1638) from 2162 | 79 | never | never |  | yes | 59 | 73 | 56 | 77 | 8 | 1 | 1.02 | 42 |
+| 182: (6224, 2720) from 2276 | 32 | never | never |  | yes | 76 | 89 | 49 | 66 | 77 | 1 | 1.02 | 111 |
+| 498: (8508, 7953) from 2298 | 58 | never | never |  | yes | 7 | 17 | 40 | 56 | 7 | 1 | 1.37 | 10 |
+
+**What stands in the way.**
+
+1. **The p99 is infinite because of the statistics.** A replay with no loss and no limit on CPU finds 185 threats where the live run finds 184, and 99 where the storm finds 107. More radio or CPU would find no more.
+   Only 9 of the 16 that the run without faults missed are missed in the replay too, and the replay misses 6 others, so marginal threats fall either way.
+2. **In the storm, the leaders still send for 85% of the time,** and a commit takes 2.9 s. The saved bytes probably went into backlogs and evidence, which used to starve.
+   [Entries under loss](entries-under-loss.md) has the bytes by kind for one region. I did not count them by kind at full size.
+3. **Without faults, transport is 2.9 s against 1.1 s.** The mesh takes 0.8 s, which only a change of the detectors' frames could shorten, and a slow node's scoring 0.7 s. Those two and the least commit and report already add up to 2.2 s.
+4. **The busiest 1% of leaders still use their whole share.** The p90 fell from 71 to 41%, since late readings seldom start a rerun. What is left is moving sources and the scene beside hotspots: see [busy leaders](busy-leaders.md) and [the scene's fits](scene-search-cpu.md).
+5. **The consoles' tail did not shrink on these machines,** although their median did. The [desk's own benchmark](desk-work-per-change.md) gives 264 to 304 ms, and blames the HTTP stack and garbage collection. I did not trace the difference.
