@@ -81,3 +81,15 @@ tracks, and it is the weaker test of an end in rain. The starts of such a source
 Without any scene, a night would still cost 43% of what it did: paths, the classifier, the change test and the smoother. In the first 900 s of 6836001, at bbd03b66, the scene is 30%, moving sources 28%, the classifier 14%
 and the change test 11%. Within the scene no line has over 4% of a night. Half of it is revisions, and most of those follow a track that appears or ends, which slow movers and neighbors' reports cause 60 to 90 times a night.
 The window is still rebuilt for each search, and the paths are unchanged. A further factor of 2 needs fits on the slots near a move alone, or a search that is compiled as a whole.
+
+## Whole nights beside 0.5.0
+
+**The target of 0.25 is missed by far: the ratio is 0.93.** `benchmarks/engine_cpu.py working-port` ran the fresh seeds 6895000 to 6895015 side by side on an idle EPYC machine, in three alternating runs. These are CPU seconds of all 16 nights.
+
+| | With sources | Without |
+|---|---|---|
+| 8e54bb63 | 1,260, 1,102, 1,125 | 32, 27, 27 |
+| b2209d20 | 1,167, 1,045, 1,037 | 29, 28, 30 |
+
+The pairs give 0.93, 0.95 and 0.92, and the ranges overlap. Single nights give 0.73 to 1.09. So the 0.6 that one tuning night suggested does not hold. The comparison includes the cost of the fixes for walls, quarantine and ids,
+which was 0 to 12%, and I did not profile what else takes the gain. The retiming's shortcut was withdrawn after it. These nights have no late readings, so they do not show the [saving of a live leader](busy-leaders.md).
