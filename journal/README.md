@@ -270,6 +270,7 @@ Most of these are fixed. The [known issues](../docs/known-issues.md#defects) lis
 - [A shielded source's scatter makes an `unverified` item](bug-shielded-source-makes-item.md)
 - [An unevenly shielded source was split into two misplaced incidents](bug-shielded-source-split.md)
 - [Sources with one onset were quarantined as a group, or vetoed each other](bug-simultaneous-sources-vetoed.md)
+- [A stack whose arrival was seen alarms as it leaves (open)](bug-seen-departure-alarms.md)
 - [A source that lifts one detector by less than its level is `clear`](bug-small-step-behind-walls-is-clear.md)
 - [A faint source was lost to an obstruction with its onset, or to a passer-by (fixed)](bug-source-beside-obstruction-not-added.md)
 - [A source between walls was quarantined away, and then `clear`](bug-source-between-walls-is-clear.md)
